@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.reckon</groupId>
   <artifactId>reckon</artifactId>
-  <version>0.9.0</version>
+  <version>0.12.0</version>
   <packaging>pom</packaging>
   <description>A distributed engine for batch SQL pipelines</description>
 
@@ -17,6 +17,7 @@
     <module>kernel</module>
     <module>scheduler</module>
     <module>ledger</module>
+    <module>commit</module>
     <module>simulator</module>
     <module>node</module>
     <module>settlement</module>
@@ -105,6 +106,8 @@
               <AWS_SHARED_CREDENTIALS_FILE>/dev/null</AWS_SHARED_CREDENTIALS_FILE>
             </environmentVariables>
             <excludedEnvironmentVariables>AWS_ACCESS_KEY_ID,AWS_SECRET_ACCESS_KEY,AWS_SESSION_TOKEN,AWS_PROFILE,AWS_WEB_IDENTITY_TOKEN_FILE,AWS_CONTAINER_CREDENTIALS_RELATIVE_URI,AWS_CONTAINER_CREDENTIALS_FULL_URI</excludedEnvironmentVariables>
+            <!-- The default is the order of the file system, which differs from machine to machine. -->
+            <runOrder>alphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <reckon.home>${reckon.home}</reckon.home>

@@ -6,7 +6,8 @@ usage() {
   cat >&2 <<'END'
 Usage: night.sh HOSTS INDEX STEP
 
-HOSTS is a file with one line a host: its name, then its roles (coordinator, worker, store, audit).
+HOSTS is a file with one line a host: its name, then its roles (coordinator, worker, store, audit, client).
+A client can submit runs as a coordinator's host can, and is out of the way of faults.
 Hosts with the role audit hold a second store, through which the shards of `expect` talk; without any, they use the first.
 INDEX is this host's line, counted from 0.
 
@@ -19,6 +20,7 @@ Steps:
   ready                 makes the bucket and waits for all workers (on one coordinator's host)
   upload                puts this host's share of the night into the store; after ready
   bare-reads            times ranged reads of that share with curl, to compare the scan with
+  bare-uploads AT [N]   at that Unix time, uploads as many bytes as a worker's lines with curl, in N files (2)
   drop-caches           empties the page cache; needs root
   run KEY [OPTION...]   settles the night, replacing the last run, and prints its figures (on one coordinator's host)
   report KEY            prints a run's figures again
@@ -35,6 +37,7 @@ Settings, the same on every host:
   NIGHT_EVENTS          60 million for each worker host
   NIGHT_SEED            of the night's rows (1)
   NIGHT_COPIES          of each input file (3, or 1 with NIGHT_FROM_STORE)
+  NIGHT_ZONES           into which the worker hosts are dealt in turn; a file's copies go to different ones (none)
   NIGHT_FROM_STORE      if set, runs read the uploaded night, not the workers' disks
   NIGHT_WORKERS         processes on each worker host (1)
   NIGHT_SLOTS           of each worker (1)
@@ -71,6 +74,7 @@ is() { with_role "$1" | grep -Fx "$host" >/dev/null; }
 
 events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
 share=$(with_role worker | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }')
+zones=${NIGHT_ZONES:-1}
 warehouse=s3://$bucket/${NIGHT_WAREHOUSE:-warehouse}
 stored_input=$bucket/input/$events-$seed
 audit=$bucket/audit/$events-$seed${NIGHT_HARD:+-hard}
@@ -94,6 +98,7 @@ secrets() {
   mkdir "$credentials"
   [[ -s $cluster_secrets/store-password ]] || od -An -N24 -tx1 /dev/urandom | tr -d ' \n' >"$cluster_secrets/store-password"
   cp "$cluster_secrets/store-password" "$credentials"
+  if is client; then cp "$cluster_secrets"/{token,ca.pem} "$credentials"; fi
   for role in coordinator worker; do
     is $role || continue
     "$reckon" credentials issue $role --dir "$cluster_secrets" --out "$credentials/issued" >/dev/null
@@ -108,7 +113,7 @@ if [[ $step == secrets ]]; then
 fi
 [[ -s $credentials/store-password && ! -e $credentials/ca.key ]] ||
   fail "RECKON_CREDENTIALS must name this host's own folder, which the step secrets makes"
-[[ ! $step =~ ^(ready|run)$ ]] || is coordinator || fail "$step needs the token, so run it on a coordinator's host"
+[[ ! $step =~ ^(ready|run)$ ]] || is coordinator || is client || fail "$step needs the token, so run it on a coordinator's host or a client"
 password=$(<"$credentials/store-password")
 AWS_ENDPOINT_URL=$(joined "${gateways[@]}")
 export AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID=reckon AWS_SECRET_ACCESS_KEY=$password
@@ -128,7 +133,7 @@ launch() {
 generate() {
   local copies=3
   [[ ${NIGHT_FROM_STORE:-} ]] && copies=1
-  "$reckon" generate "$input" --events "$events" --seed "$seed" --share "$share" --copies "${NIGHT_COPIES:-$copies}"
+  "$reckon" generate "$input" --events "$events" --seed "$seed" --share "$share" --copies "${NIGHT_COPIES:-$copies}" --zones "$zones"
   sync
 }
 
@@ -148,10 +153,10 @@ check() {
 }
 
 start_store() {
-  local name=$1 port=$2
+  local folder=$1 name=${1##*/} port=$2
   shift 2
-  local drives=("${@/%/$state/$name}")
-  (($# > 1)) || drives=("$state/$name")
+  local drives=("${@/%/$folder}")
+  (($# > 1)) || drives=("$folder")
   # Two lost store hosts are survived. MinIO's default for nine is four, which sends 1.8 times the bytes, not 1.3.
   (($# < 4)) || local -x MINIO_STORAGE_CLASS_STANDARD=EC:2
   # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
@@ -161,17 +166,18 @@ start_store() {
 }
 
 start() {
-  local number roots=(--input-root "$input" --input-root "s3://$stored_input")
-  if is store; then start_store store "$store_port" "${gateways[@]}"; fi
-  if is audit; then start_store audit-store "$audit_port" "${audit_gateways[@]}"; fi
+  local number zone=() roots=(--input-root "$input" --input-root "s3://$stored_input")
+  if is store; then start_store "$state/store" "$store_port" "${gateways[@]}"; fi
+  if is audit; then start_store "$dir/audit-store" "$audit_port" "${audit_gateways[@]}"; fi
   if is coordinator; then
     launch coordinator "$reckon" coordinator --id "$host" --members "$members" --dir "$state/ledger" \
       --warehouse "$warehouse" "${roots[@]}"
   fi
   if is worker; then
+    ((zones == 1)) || zone=(--zone "zone-$((${share%/*} % zones))")
     for ((number = 0; number < ${NIGHT_WORKERS:-1}; number++)); do
       launch "worker-$number" "$reckon" worker --coordinators "$cluster" --listen "$host:$((worker_port + number))" \
-        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}" "${roots[@]}"
+        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}" "${roots[@]}" "${zone[@]}"
     done
   fi
 }
@@ -230,6 +236,18 @@ bare_reads() {
     transfer 24 | awk '{ bytes += $1 } END { printf "%.0f\n", bytes }' >"$dir/bare-bytes"
   awk -v began="$began" -v ended="$EPOCHREALTIME" \
     '{ printf "%.0f MB in %.2f s: %.0f MB/s\n", $1 / 1e6, ended - began, $1 / 1e6 / (ended - began) }' "$dir/bare-bytes"
+}
+
+# An event leaves about 0.4 bytes of output. The time counts from the common start, so the slowest host's is the store's.
+bare_uploads() {
+  local at=${1:?name a Unix time, the same on every host} files=${2:-2} file
+  head -c $((events * 2 / 5 / ${#workers[@]} / files)) /dev/urandom >"$dir/bare-upload"
+  ((EPOCHSECONDS < at)) || fail "the time $at has passed"
+  sleep "$(awk -v at="$at" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (at > now ? at - now : 0) }')"
+  for ((file = 0; file < files; file++)); do
+    printf '%s\tupload-file = "%s"\n' "$at-$index-$file" "$dir/bare-upload"
+  done | stored_input=$bucket/bare transfer 1 >/dev/null
+  awk -v at="$at" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.2f s\n", now - at }'
 }
 
 make_bucket() {
@@ -298,7 +316,7 @@ report() {
 }
 
 case $step in
-  generate | upload | bare-reads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
+  generate | upload | bare-reads | bare-uploads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
   start | stop | ready | run | report) "$step" "$@" ;;
   init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
   drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;

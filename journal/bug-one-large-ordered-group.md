@@ -25,3 +25,15 @@ A build that always took the new way ran the random pipelines and five other sui
 
 A tester's pipeline of ASOF joins, windows and ordered aggregates had once run out of memory on workers of 700m under faults. Before this fix it ran 14 times without faults, on up to 2.3 million rows,
 with one and two slots, both plans and each rule off in turn, seven at a time. It also ran four times under random faults. All were published.
+
+## Later: only one value or one frame must fit
+
+| What failed | Now |
+|---|---|
+| One group of a `DISTINCT` call, or of an ordered aggregate outside a list of fifteen | `OneGroup` takes all but `entropy`. Java makes the rows distinct and sorts them on disk, in place of DuckDB's encrypted spill. |
+| An ordered aggregate over frames of hundreds, of which DuckDB holds 2,048 at once | After that has failed, `FramesAsGroups` makes each different frame a group of an ordinary aggregate, which is split by key until it fits. |
+| A sliding `count(DISTINCT)`, at 45 bytes a row of its partition | If that does not fit, `SlidingDistincts` reads the sorted rows twice from disk, as they enter and as they leave, and holds one frame's values. |
+| A sliding `mode`, in quadratic time | `FrameModes` keeps a tournament of the values by count and first row. |
+
+A list that is larger than a third of the slot's heap stays a limit, since it is one value and is copied on its way. Its error now names the call, the group's rows and a way on.
+Like any shortage it is tried on one more worker, which may have more memory.

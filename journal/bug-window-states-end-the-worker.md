@@ -17,3 +17,10 @@ The guard is an estimate, and does not reach a statement that runs whole, whose 
 | Hold the rows of its tables against the memory | It refuses a statement that aggregates a large table before a small window, and misses one that makes its rows by a join. |
 | Count the window's rows in its argument | The count covers all partitions and all rounds of a recursion, so it fails statements that run today. |
 | Turn DuckDB's trees off (`debug_window_mode`) | Every running window of the statement then takes quadratic time. |
+
+## Later: a process of its own
+
+None of those ways was needed. A statement that runs whole and has a window now runs in a child process (`QueryProcess`), which asks the task for its input a page at a time.
+If DuckDB ends that process, the task fails for memory, and says to move the windows into views. The rule reads only whether the statement has an `OVER`, so it needs no list of
+functions and no estimate. It costs such a statement the start of a JVM, whose own memory is outside the worker's limit. Planned windows keep the estimate.
+The test is `LargeGroupsTest.framesThatDoNotFitInAStatementThatRunsWholeFailOnlyTheTask`, in which DuckDB does abort.

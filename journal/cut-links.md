@@ -37,3 +37,14 @@ With 1,600 workers and one machine lost, the leader sent and received exactly as
 - **An exclusion without an end would stop a run with one copy of its input.** So a run spares the worker that it needs, and covers the same cuts from their other ends.
 
 `LinkJudge` remains for links that are slow or pass only pings, and for a cut between two spared workers. It still judges one complaint at a time.
+
+## The rules, as of 0.11.0
+
+Two workers may both reach the leader and not each other. When a push or a pull has had no answer for about a second, both ends ping
+each other and up to 16 other workers. A link is *cut* if neither end gets an answer. The leader then *excludes* the workers with the most bad
+links until no cut is left, and their output is made again. `reckon status` shows it:
+
+    worker-4         10.0.0.4:7410          excluded, since it cannot reach worker-1, worker-2
+
+An excluded worker gets no work from any run. Its links are tested every few seconds, and less often each time that it is excluded again. It is
+taken back when they pass. If it is the only one with an input file, that run keeps it, and does without the other ends instead.

@@ -35,3 +35,17 @@ small edges out of the dedup stage, each saving 0.1 ms or less, which put that w
 also save 0.1% of the run's time. In the settlement job nothing does, so at the usual rate `auto` keeps every edge.
 Streaming pays where blocks would not fit in memory and their stage is a small part of the run, or on forward edges, whose
 rows are lost with their producer in either mode.
+
+## The rule, as of 0.11.0
+
+| Mode | Always costs | When a machine is lost |
+|---|---|---|
+| `stream` | nothing | all producers of the edge run again |
+| `keep` | memory or local disk at the producer | the others resend, and only its own tasks run again |
+| `durable` | a synced copy on another machine | nothing before the edge runs again |
+
+A mode's price is the time that it is expected to add: its fixed cost, plus the expected failures
+times the time to recover through the edges before it. It allows for [spare copies](../docs/recovery.md). The cheapest wins, with two exceptions, both of
+which lapse at a failure rate of 0. An edge is not streamed to save less than 0.1% of the run's time. And streamed edges
+together may put at risk only half of one machine's share of the work, or 0.5% of it if that is more.
+`--edges stream|keep|durable` fixes the mode of all edges but those of choices.

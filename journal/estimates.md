@@ -39,3 +39,20 @@ them before; else it assumes that one side's lie within the other's, which errs 
 
 The planner asks about many combinations of few expressions. DuckDB evaluates each expression once, into a bit or a hash a row,
 and Java counts the combinations. An expression that raises on the sample has no answer, and gets a default.
+
+## Files in order, calendars and busy keys
+
+Since [plans are revised](revised-plans.md), a miss costs the first wave of a stage. These rules spare that, and ask nothing more of the sample unless a filter has no hit.
+
+| Case | True | Before | Now | Rule |
+|---|---|---|---|---|
+| `day = X` on files that begin with the day before | 24 million | 732 | half of all, by the rule | If no sampled row passes and the field is in order within the stretches, it is spread evenly between its footers' bounds. |
+| One year of a sorted calendar | 365 | 2 | a 200th, by the rule | The same |
+| Sales of that year, which cover 2 of 200 | 20 million | 1,220 | half of all, by the rule | The keys that a join draws on are at most the span of the facts' keys, if the sample has met most of those. |
+| Scans at 20 hubs of 200,000 sites | 12 million | 2,929 | 216,000 | Under 1% of the keys may have been picked for being busy: half-way, on a log scale, to all being as hot as the hottest. |
+
+Reading further into each piece was not built. DuckDB writes a column of a row group as one page, so the last row costs all before it, at admission. The bounds come
+with the sample, in its own footer. Without the test of order, one outlier would make `amount > 1000` pass nearly all rows. Text has no such rule, and is left to the revision.
+
+**Doubt** is the most rows that would be no surprise: three deviations of a filter's hits, all its input if it had none or was guessed, and for a join each row meeting the other side's hottest key. `explain` shows it, and
+partitions after a join are hedged by it. It does not decide where to count, since counting costs nothing, and the worst misses were made with confidence.

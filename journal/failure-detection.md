@@ -122,3 +122,26 @@ Heartbeats are now capped at 2,500 a second, every third is answered, and none w
 4,000 showed nothing that grows with a product: the network thread took 2.5 times as much as the scheduler, mostly in TLS and
 system calls. **Groups under the leader are not needed at 1,000 workers. At 4,000 it passes the limit of one core** when tasks
 end as fast as these did, and the simulated leader runs up to 0.9 s behind during the scan. They have not been built.
+
+## What a fault cost before 0.2.0
+
+The settlement job on 200 million events at `8312f94`, with 8 worker processes of 1 slot and 1 GB, pinned to 8 of the 32
+virtual cores of an AMD EPYC (Zen 3):
+
+    bin/reckon bench --events 2e8 --seed 30518 --workers 8 --slots 1 --worker-memory 1g --cores 8 --runs 2 \
+        --faults destroy-worker@2,pause-worker@4,kill-leader@6,pause-leader@7.5
+
+The workers' faults ran on one cluster and the leader's on another, side by side with each other and two more benchmarks, each on its
+own 8 cores. Each cell is one run: its seconds, those of the calm run just before it in brackets, and the share of the work
+that was redone.
+
+| Fault at | Worker destroyed | Worker paused | Leader killed | Leader paused |
+|---|---|---|---|---|
+| 2 s | 9.19 (9.22), 1.5% | 9.49 (10.13), 2.1% | 9.32 (8.96), 0% | 9.27 (11.22), 0% |
+| 4 s | 9.27 (8.69), 4.2% | 9.29 (8.88), 6.8% | 8.80 (8.99), 0% | 9.78 (9.78), 0% |
+| 6 s | 9.58 (9.22), 8.1% | 9.86 (9.31), 6.8% | 9.43 (9.73), 0% | **8.52** (8.56), 0% |
+| 7.5 s | **10.41** (8.70), 8.7% | **9.82** (9.10), 8.6% | **9.64** (8.96), 0% | **8.85** (7.85), 0% |
+
+Bold marks a fault in the last third of the calm run's time. A fault added at most 1.7 s, and all 36 outputs were right. Calm runs took
+7.85 to 11.22 s, so the noise is larger than that. A pause lasts until the run ends. Before these, the two clusters
+took 12.72 and 12.66 s for their first run, and 9.10 and 9.49 s for their second.

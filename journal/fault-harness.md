@@ -363,3 +363,142 @@ held that a run does. The case `csv-copied-file` now does. The fuzzer's judge an
 
 Not covered: CSV on S3 and uploads in parts under random faults, a store of several machines, and whether the losers of uploads are
 deleted on real processes, which only `S3WarehouseTest` holds. Nothing counts how often a seed reached `Order.Hurry` or a stolen partition.
+
+## What the harness does and checks, as of 0.11.0
+
+The harness starts three coordinators and some workers as processes. Each machine is a network namespace, and cuts are
+nftables rules inside those. That needs Linux, root, `iproute2` and `nftables`. Without them the nodes use loopback
+addresses, every machine has all input, random faults leave cuts out, and the tests of cuts are skipped with a message.
+
+Each cluster takes 20 nights and the next seed, which also says what the cluster is like. Any five seeds in a row meet
+every choice:
+
+| | Choices |
+|---|---|
+| Workers | 4, with a flat exchange; 9 on three machines or 8 on five, in a grid; 9 on nine machines, mixed |
+| Input | a shared folder; two copies of each file on the workers' own disks; the bucket, where it has gateways |
+| Warehouse | a folder; a MinIO on a machine of its own, if `minio` is on `PATH` or in `.tools/bin`; that MinIO behind three faulty gateways |
+| First night | at once; after 7 s, when idle workers may be warming up |
+
+Nights come in pairs, and each pair meets up to three overlapping faults. In a quarter of the episodes the first falls
+within 0.15 s of the submissions.
+
+| | Faults |
+|---|---|
+| Workers | one or all killed; one restarted at once; a machine killed and wiped; one paused; one or all paused in bursts |
+| Coordinators | the leader or both followers killed or paused; all paused in bursts; one wiped; one rolled back to a backup; everything killed |
+| The store | killed or paused; throughout, its gateways delay, refuse, damage or hold some requests, and lose or cut some answers |
+| Cuts | the leader with a machine; a machine; a random partition; one way between workers, between leader and followers, from workers to the leader, or from the leader to the store |
+
+One episode in fifteen lasts another 35 s, which outlasts the nodes' time-outs. Clients run six pipelines, the settlement
+job among them, under both plans and all edge modes. They repeat unknown and failed requests, race with the same job, with
+another night under one key and with one night under two keys, and cancel. Each job has a random priority, and a trial goes beside each pair. After each fault that leaves no majority, one more
+client sends a new key, first to the last leader. Meanwhile one reader lists and checksums the warehouse (on S3, the files
+that manifests name), and others ask every coordinator for status and output.
+
+Beside them two bookkeepers play one story after another, each with shipments and keys of its own:
+
+| Story | Requests |
+|---|---|
+| A night sent again | New keys after a late, missing, renamed, moved or corrected file, new rates and an edit of the SQL; its own key with a corrected file; the next night |
+| A night sent twice | Two keys at once, one with a late file |
+| Overlapping nights | Three at once, leaving out what `published/` has billed, with and without numbers |
+| A wrong night | Two `--replaces` racing for one key, the next night, and a roll-up |
+| Retention | `retire` while a roll-up reads the night; then its key and its rows again |
+| A late depot | `--expect`, before and after the file comes |
+
+The seed fixes the jobs and the faults, but not the timing. So each cluster leaves `history.jsonl` and the nodes' logs in
+`acceptance/target/faults/`, and after a failure its data too. The checks read the history, and use no code of the engine's
+planner, scheduler or ledger:
+
+| Promise | Check |
+|---|---|
+| 1 | Every listing and every answer to `output` has all of a run's final files, or none. Once a run was visible, every listing has it until it is retired, and every later status calls it committed. |
+| 2 | `RowCheck` runs each published job in plain DuckDB and compares every file's column types and whole rows, both ways. For `random()` and `uuid()` it replays the published draws. |
+| 3, 7 | Every answer about a commit or a failure agrees with the end. No later status forgets one. In every status, each series is covered exactly by the numbers shown for published runs, a committed or void run shows none, and the published rows hold exactly those numbers. |
+| 4 | No coordinator gives a status or output while it is alone: down, or without a link both ways to another that is awake. No key that was first sent while all were alone is admitted or visible before that ends. |
+| 5 | No key is published for two nights, and no night numbered under two keys. Only a job with a rival is refused, or one whose input is on machines that are down. Every answer to `cancel` is a failure or a commit. |
+| 2, 5 | `BillCheck` follows each shipment of a story into the published rows. The runs that are not replaced bill it exactly once, at its price. A roll-up sees just those runs, and a retired one whole or not at all. Each refusal names a missing file, or a rival that is published in the end. |
+| 6 | After each episode all its nights are published. In the end every run is decided, and no file is left in scratch, in a folder's staging or of a retired run. |
+| 6 | `FailureCheck` allows a failure only if it names a cause that the history shows: a cancellation, a recovery, the run's deadline, all workers or all holders of a file away for long enough, or five failures of a task while the store was away. |
+| All | `LogCheck` reads the nodes' logs. None may hold an error, an uncaught exception, a failed warm-up or a mistake such as a null pointer. |
+
+The simulator runs the same commit code against a faulty store, and [10,000 seeds](commit-machine.md) broke no promise.
+`PlantedFaultsTest` spoils a real history, warehouse or log in 39 ways, among them a repeated number, a lost row, an early
+publication, a minority commit, a needless failure and a shipment billed twice or never, and requires the checks to notice each.
+
+### Mishaps
+
+With `--mishaps` a cluster of three or five coordinators and three workers takes 26 nights. Each pair of nights, with one story
+beside it, meets a mishap, and after every four mishaps an episode of the faults above. `-Dfaults.kinds=VOID,DEADLINE` chooses
+among the names in `Mishaps.Kind`.
+
+| Mishap | The operator |
+|---|---|
+| A file of a coordinator's ledger is deleted, cut short or changed; its disks are full for a while; the leader is paused for 65 s | Nothing |
+| A coordinator is lost for good | `coordinator replace` |
+| All coordinators are restored from a backup; most or all are wiped | `coordinator recover`, discarding any commit that the warehouse lacks |
+| A deadline falls while workers or coordinators are paused | Submits the key again |
+| Staging is lost mid-run, or after a commit | Nothing |
+| A committed run loses its staging and its input | `void`, and the night under a new key |
+| An old copy takes the warehouse's place | Puts the right one back |
+
+The last three need a warehouse in a folder. The same checks apply, but not to what an old ledger or an old warehouse showed
+until it was mended. A full disk is a limit of zero on the size of the process's files.
+
+### What it leaves out
+
+The harness does not cut power: a killed process keeps what it had written. Under random faults its store is one MinIO process, no cut parts a node
+from a gateway, and only Parquet is read from S3. No upload is large enough to go in parts. What only hundreds of workers bring about is left to the
+simulator.
+
+### Known kinds of fault
+
+Tests on real processes are in `reckon.acceptance.faults`. A debugger's breakpoint holds one attempt at the chosen moment,
+before it has reported. The test then pauses every worker, and strikes. All end with those checks, but for the tests of a wrong or lost warehouse.
+
+| Fault | On real processes | In a module or the simulator |
+|---|---|---|
+| A rerun routes rows differently | `WorkerFaultsTest.rowsRoutedByRandomAppearOnceWithOneValue`, `.drawsThatAreLostWithEveryCopyAreNotMixedWithNewOnes` | `RecoveryTest.anAgreedChoiceOutlivesItsWorker` |
+| An id differs between two uses | `WorkerFaultsTest.everyLineKeepsItsInvoiceWhenTheNumberingIsLost`, `.everyLineKeepsItsInvoiceWhenOnlyTheWriterIsLost` | |
+| The shuffle drops, repeats, cuts or flips a block | | `RecoveryTest.aMangledBlockIsNoticedAndSentAgain`, `WorkerNodeTest.blocksThatRotOnDiskAreMadeAgain` |
+| A retried commit lands twice | `CoordinatorFaultsTest.anOldLeaderWakesAfterPublication` | `FolderWarehouseTest`, `LedgerStateTest.publicationIsFencedByTermExecutionAndSeriesAndCountsOnce` |
+| A zombie writes | `WorkerFaultsTest.aZombieWriterChangesNothing` | `WarehouseContract.collectsLosersZombiesAndFailedRunsButNeverAnOpenRun` |
+| A request reaches the store long after its repeat | `GatewayFaultsTest` | `LateRequestsTest`, `S3WarehouseTest` |
+| An unknown outcome is cleaned up | `CoordinatorFaultsTest.aCommitWhoseOutcomeIsUnknownSurvivesCancelAndCollection` | `LedgerStateTest.committedRunNeverFails` |
+| A cancellation misses its run | | `CancellationTest`, `AdmissionTest.aCancellationIsNotAnsweredWithAnEarlierOne` |
+| Partial files are visible | `WorkerFaultsTest.halfWrittenFilesAreNeverVisible` | |
+| Reserved ranges leave gaps | `WorkerFaultsTest.aRunThatDiesAfterNumberingLeavesNoGap` | `LedgerStateTest.numberingRunsTakeTurnsAndLeaveNoGap` |
+| A join with a hot key loses a worker | `WorkerFaultsTest.aJoinWithAHotKeyLosesAPiece` | |
+| A file changes mid-run | `WorkerFaultsTest.aFileThatChangesMidRunIsLeftOutOrNamed` | `ChangingFilesTest` |
+| An I/O error is swallowed | | `ChangingFilesTest.noFailedReadOrCloseIsSwallowed`, `FolderWarehouseTest.failedStagingStepIsReportedAndLeavesNoFile`, `KernelTest.aFailedWriteLeavesNoFile` |
+| Scratch fills the disk | `ExhaustionTest.fullDisksFailTheRunByNameUntilOneHasRoom`; every trial ends with empty scratch | `RecoveryTest.oneFullDiskMovesTheWork` |
+| A machine of several workers dies | `WorkerFaultsTest.aMachineOfSeveralWorkersIsDestroyed` (two workers) | `RecoveryTest.aMachineOfEightWorkersIsOneWaveSpreadOverTheOthers` |
+| A relay is lost with blocks that it had acknowledged | `GridFaultsTest` | `GridExchangeTest` |
+| A silent machine's files are left out | `OwnDisksTest` | `MachinesTest` |
+| A busy worker is taken for dead | random bursts of pauses | `OverloadTest` |
+| A bad row is retried | `CommandsTest.aBadRowFailsTheRunOnceAndItsKeyRunsAgain` | `RecoveryTest.onlyErrorsThatMayPassAreRetriedAndOnlyAFewTimes` |
+| All workers die | `ExhaustionTest.whenAllWorkersDieTheRunFailsInBoundedTime` | `RecoveryTest.withoutWorkersTheRunFailsInBoundedTime` |
+| No majority | `CoordinatorFaultsTest.workersAndALeaderWithoutAMajorityCommitNothing`, `SettlementTest.withoutAMajorityNothingIsPublished` | `PausedLeaderTest` |
+| An old or empty disk votes | `CoordinatorFaultsTest.aForgetfulCoordinatorDoesNotHelpALaggingOneToLead` | `RestartTest` |
+| The leader cannot reach the workers | `CoordinatorFaultsTest.aLeaderThatCannotReachTheWorkersHandsOverEvenIfNothingRuns`, `.aNewLeaderThatNeverReachedAWorkerHandsOver` | `RecoveryTest.aLeaderThatCannotReachTheWorkersHandsOver`, `SuccessionTest`, `HandOverTest` |
+| A cut lasts a minute | `LongCutTest` | |
+| Everything restarts | `CoordinatorFaultsTest.everythingRestartsMidRun` | |
+| An old cluster lives on after a recovery | `WarehouseIdentityTest` | `CustodyTest.runsThatWaitForTheirTurnOutlastTheLedger` |
+| A node has another warehouse, an older one or none | `WarehouseIdentityTest`, `UpgradeTest` | |
+| A committed run loses its files | `LostStagingTest` | `UnpublishedTest`, `VoidRunTest` |
+| Coordinators are lost for good | `RepairTest` | `RestartTest` |
+
+### Fault schedules
+
+`ScheduleTest` runs each schedule of machines and links in the simulator, where a share such as 1% of machines has a meaning. `FaultSchedulesTest` runs
+the settlement job on real processes, with three machines of two workers and a MinIO of four machines. There one machine stands for the share.
+
+| What fails | How |
+|---|---|
+| A machine of workers | Destroyed with its disk, also at 90% of the first exchange; paused until after publication; five times slower |
+| The leader | Killed mid-run, and between numbering and publication; cut off with a machine |
+| The network | A zone cut off with its coordinator; a one-way cut between two machines; 1% of a machine's packets lost |
+| A machine of the store | Destroyed, or paused for 15 s, as writing begins |
+
+Only the simulator kills the largest customer's worker, since in a small run that customer's lines are on every worker.

@@ -76,6 +76,24 @@ Both again, on other data: three runs each in turn, with a load of 30 to 125 on 
 A hot key keeps the rows where they are, and there the new plan costs about an eighth more. For every group, both were within a relative
 1.2e-14 of DuckDB's result on the values less their offset of a million.
 
+## One state in place of both rewrites
+
+Bins and the two-pass variance (043a764d has them) were replaced by the option that the first table calls likely the fastest. By then the twin that it
+needed existed, for windows. The state is now one class for Java's aggregates, Java's frames and DuckDB's, and travels as a BLOB. A variance reads its
+input once, `corr` and its kin are split too, and a sum is rounded once. CPU seconds for 20 million rows in 500,000 groups, on a loaded machine:
+
+| | `stddev` and `avg` | `sum` of DOUBLE |
+|---|---|---|
+| The rewrites | 24 | 13 |
+| States, made in part before the exchange | 14.2 | 10.1 |
+| Rows sent as they are, and states loaded ahead | 8.9 | 6.6 |
+| DuckDB | 4.8 | 3.6 |
+
+A state has 112 to 160 bytes, so 500,000 of them miss the cache at every row. They are now made before the exchange only for a hot key, or where one stands for
+ten rows. The state's digits shrank from 32 bits to 26, because a place without carries overflowed after 2^31 terms, and a night has 2^35. A value then always lies in three digits.
+
+The two-pass variance raised an error for an infinity, as DuckDB 1.5 does. The reference run gives NaN, and now so does every plan.
+
 ## Left
 
 Sums over `range()` without large files still hold a group in one task. Medians are

@@ -84,3 +84,7 @@ These are the runs' own seconds for 2 million numbers on 2 workers, three altern
 
 So forms that 0.8.0 took on trust still take twice its time in a pipeline that does nothing else, or a quarter of a second more for a million numbers. Lists pay for a second ordered aggregate and
 the search of their shadow. Varying digits right before the number, as in `k || lpad(n::VARCHAR, 8, '0')`, leave a doubt, and take 2.4 to 2.7 s.
+
+## What judging costs, as of 0.11.0
+
+Judging takes about a microsecond of processor time for each value. It takes several in a list, or where digits that vary stand right before the number.

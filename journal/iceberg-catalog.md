@@ -65,6 +65,13 @@ planted five faults in the catalog, one at a time:
 
 The real catalog passes, and so did one run of a copy of the test with its warehouse on MinIO.
 
+**That test polls with a client of our own.** Spark and pyiceberg themselves now poll too, in `PollingCases`. They ask all three coordinators while three nights
+are published and replaced, and the leader is killed during each night. Every answer must hold whole nights and be no older than the last, and both
+tables of a pinned namespace must agree.
+
+The readers' tests reach MinIO through a TLS gateway (`TlsGateway`), as through a load balancer. So they speak TLS to the store as well as to the catalog,
+but MinIO's own TLS is not used.
+
 ## Measured
 
 2,500 real runs of seven one-row tables, published into a folder with the namespace in place. 32 shared cores at a load
@@ -83,5 +90,18 @@ The metadata took 203 MB in 18,207 files, of which the lists of 100 snapshots ar
 with the square of the nights, to about 800 MB. The full scan opens one manifest a night. Merging old manifests would mend
 that, at the price of rewriting one at each replacement; it was not built.
 
-The settlement job with and without a namespace, in random order, medians of 15 runs each: 1.66 s against 1.60 s on 20 million
-events, and 2.49 s against 2.69 s on 70 million. The ranges overlap almost wholly, so this shows no cost, but cannot resolve 2%.
+### What a namespace adds to a night
+
+This comes from the same 25 rounds of `bench/iceberg.py` as [the scan's figures](iceberg-scan.md#measured): 200 million events on 8 quiet cores, with `6b89b58c`.
+One cluster runs the job under a key that its namespace serves, and under one that it does not.
+
+| Key | Median seconds from submit to visible | Range |
+|---|---|---|
+| Outside the namespace | 3.34 | 2.65 to 3.78 |
+| In the namespace | 3.17 | 2.66 to 3.68 |
+
+Within a round the served run took **0.070 s less on average, with a standard error of 0.036 s.** We know no way for a namespace to speed a run up, and take that for chance.
+The 95% interval is -4.4% to +0.1%, so the target of under 2% is met. The catalog writes its snapshot after the commit. The script waits for that
+between runs, so the figure leaves out what it would cost a run that followed at once.
+
+On a loaded machine, medians of 15 runs had been 1.66 s against 1.60 s on 20 million events, and 2.49 s against 2.69 s on 70 million, which could not resolve 2%.

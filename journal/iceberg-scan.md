@@ -39,18 +39,28 @@ catalog, a hint file or the metadata file.
 
 ## Measured
 
-The settlement job on two workers of two slots, from a table and from the very same files through `read_parquet`. 15 runs
-each in random order after one to warm up, on a shared machine at a load of 50 or more. Medians, with the range.
+    python bench/iceberg.py DIR --events 2e8 --seed 71903 --rounds 25
 
-| Events | Input | Seconds | CPU seconds |
+This is `6b89b58c` on a quiet AMD EPYC (Zen 3), with four workers of two slots on 8 cores. The settlement job reads the generator's files
+through `read_parquet`, and through a table that imports the very same files and has no deletes. It lacks its unique index, so that one cluster
+can settle the day again and again. Each of 25 rounds, after two to warm up, runs both in random order. The last run of each equalled the reference.
+
+| Input | Median seconds from submit to visible | Range |
+|---|---|---|
+| Plain files | 3.34 | 2.65 to 3.78 |
+| Table | 3.31 | 2.79 to 4.02 |
+
+The medians flatter the table, since the machine's speed drifts by more than the difference. Within a round the table took **0.085 s longer on average, with a
+standard error of 0.043 s.** That is 1.03 times the plain run, and at most 1.05 within two standard errors, so the target of 1.1 is met.
+
+Earlier series ran on two workers, on a machine at a load of 50 or more. These are medians of 15 runs, and the only figures with deletes.
+
+| Events | Plain | Table | Table with 1% of the rows in deletion vectors |
 |---|---|---|---|
-| 20 million, in 37 files that Spark wrote | Plain | 1.60 (1.37 to 2.25) | 5.16 |
-| | Table | 1.78 (1.30 to 2.42) | 5.03 |
-| | Table, with 1% of the rows in deletion vectors | 1.77 (1.48 to 2.45) | 5.37 |
-| 70 million, in the generator's 900 files, imported | Plain | 2.69 (2.24 to 3.39) | 8.31 |
-| | Table | 2.82 (2.39 to 3.51) | 8.43 |
+| 20 million, in 37 files that Spark wrote | 1.60 | 1.78 | 1.77 |
+| 70 million, in the generator's 900 files | 2.69 | 2.82 | |
 
-That is 1.11 and 1.05 times. An earlier series of 8 on the small night, in fixed order at a load of 90 to 150, gave 1.30.
+That is 1.11 and 1.05 times. A series of 8 on the small night, in fixed order at a load of 90 to 150, gave 1.30.
 On the small night the plans are equal, and the difference is about 0.1 s of admission: a table's sample cannot be taken beside the
 binding, since its files are not chosen yet. Sampling all files on speculation would win that back only for tables that
 no filter narrows, so we left it.

@@ -53,7 +53,7 @@ The rising ids had no gaps, which flatters their size; the anti join's shuffle s
 The check holds tonight's keys in memory and streams the history past them, at about 30 ns for each random old key.
 We had assumed that `claimed` would cost one more such probe. It costs about 280 ns for each old key, because an anti join
 holds its right side, which is the whole history. The first thing to try is to reduce that side by a semi join with the left.
-The second is a sorted layout, in which most old blocks are never read.
+The second is a sorted layout, in which most old blocks are never read. [That was built](sorted-claims.md).
 
 Admission reads the list and the footers of every standing run. With 400 small nights it took 0.8 to 0.9 s, at a load above 100.
 

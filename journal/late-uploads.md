@@ -85,3 +85,10 @@ hung for about 29 s, so the leader handed over, and so did its successors.
 **The 165 s are not explained.** The third leader waited for exactly two minutes, while trivial requests were answered. That looks like a lock left behind on the name of its
 logbook entry, until MinIO let it expire. But bare conditional writes during a pause left no such lock, whether they raced or not, and whether or not their losers were cut off.
 Leaving the losers alone is a precaution.
+
+## Retries and gateways, as of 0.11.0
+
+With several gateways, large output goes in files of about 12 MB, up to four a task, each through a gateway that answers quickly. A request that
+fails is tried up to 12 times over about 20 s of backoff, and one that is late is sent through another gateway as well. A gateway that breaks a
+connection or is overtaken is avoided for 30 s. An upload gets
+10 s and a further second for each 2 MB.

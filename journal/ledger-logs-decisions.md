@@ -28,7 +28,47 @@ and an entry does not name its release. So that is read from evidence, in this o
 3. Whatever the next numbering run's `seriesSeen` shows.
 4. Committed, if it was made again.
 5. The warehouse: a manifest or logbook entry, or else the record of the input, which a leader wrote unless it expected a refusal.
+   The upgrade waits for a warehouse that is not there, unless `-Dreckon.warehouseIsLost=true` says that it is lost for good.
 
 If the record is another run's too, or there is none to look for, nothing shows the outcome. The run then fails, and its error
 names its numbers, which no run gets. It takes an upgrade between a commit and the next entry of that run. Holding it for the
 operator would need a new command to publish it, and submitting it again does the same under the guard.
+
+## The commands, as of 0.11.0
+
+The leader judges each command, one at a time, and logs the changes that come of it. The others only store those, so no
+later release's rules alter what was decided.
+
+| Command | What the leader decides |
+|---|---|
+| Admit, Submit | Gives the run a new id and keeps its plan until it is visible or fails. A repeated submission gets its first outcome. |
+| Replan | Gives a queued run a plan for what `published/` and its indexes show now, or one that is made again a plan of this release. |
+| Refuse, TurnAway | Record a submission that was turned away, or a queued run that is refused when it is planned at its turn. |
+| Agree | Judges each item of a round alone: accepted, stale (it rests on something lost), or in conflict with a value accepted earlier. An accepted item never changes within one execution. |
+| Restart | Starts a new execution of a run whose agreed choice was lost. The other choices are agreed again unchanged, and [keep their work](../docs/recovery.md#what-each-fault-costs). |
+| Publish | Checks the run, its execution, the proposer's term, that the series have not moved, that the [claims](../docs/ledger.md) are those that it compared with, and that no other run has replaced the key that this one replaces. Reserves the numbers and names every file. A repeat changes nothing. |
+| MarkPublished | Notes that the run is visible, moves its series on, and drops its file list. From then on it is called `published`. |
+| MakeAgain, MarkVoid | Start a new execution of a committed run whose files are lost; note that it was given up. |
+| EndTrial, Expire | Judge a trial as a commit would be, without using anything; forget it. |
+| Fail, Cancel | End a run that is not committed. It uses no numbers. |
+| Retire, MarkRetired | Hide a run from `published/`; note that its files are gone. |
+| StartSeries, AdvanceSeries | Continue a series from an older system; pass over numbers after a restore. Both are refused while a run is numbering. |
+| Amend | Notes the adoptions, skips, exceptions and forgettings that the logbook has recorded for the indexes. |
+| Bind, CatchUp, Await | Note that the ledger has taken a warehouse over; learn its runs; learn one that never became visible. |
+| Discard | Fails a run whose commit an operator has rejected at a [recovery](../docs/ledger.md). |
+| NoOp | Makes the next read current. A cut-off leader cannot commit one. |
+
+A run without rounds adds three entries: Admit, Publish and MarkPublished. A large command takes one for each MiB.
+
+The ledger is the catalog of `published/`, and holds the queue. A run waits until the runs that [go before it](../docs/team.md#priorities) are visible, failed or void.
+It starts only with a plan that has seen exactly what `published/` shows then. Otherwise the leader plans it again, over its pinned input, which costs one more entry
+and round. A writer does not wait for a reader that has started.
+A reader of a table that an open run is the first to publish has no plan until its turn. It waits for all earlier runs, later ones
+wait until it is planned, and its input is pinned only then.
+
+Limits: 256 open runs of each priority, 128 MiB for one compressed command (five million output files; a run past it
+fails), 1,000 bytes for a key. The ledger keeps one small
+record for each key, for good, and the outcomes of the last 1,024 submissions. It takes a snapshot every 512 entries and deletes the log before it.
+
+For each [unique index](../docs/billing-once.md), a run's record holds its keys if they come only from variables, and otherwise the name
+of their folder under `.reckon/claims/`. So the ledger alone refuses a repeated day, and workers compare ids.

@@ -110,3 +110,22 @@ With both, we ran the naive plan, which moves twenty times as much (`--gaps 15 -
   to recover than a kept one. At the assumed rate that had never mattered. It now costs at least as much.
 - On the calm cluster, tasks that ran at 1.9 times the estimated speed made three edges stream: the run had grown shorter, the price of keeping had not,
   and a millisecond passed the bar of 0.1%. Keeping now scales with the tasks.
+
+## What is measured, as of 0.11.0
+
+A cluster prices edges from what it has seen in its own runs. `explain --cluster` ends with these figures, and says of each
+whether it is `measured`, `assumed` or `given`, and on what evidence.
+
+| Figure | Measured from | Assumed until then |
+|---|---|---|
+| Links | The blocks that workers deliver to each other | 75 MB/s a slot |
+| Disks and syncs | Durable blocks, and 8 MB that an idle worker syncs after a run, at most once a minute | 300 MB/s a slot, and 200 a second |
+| Store | The files that runs write | 25 MB/s a slot |
+| Tasks | Their time beside the estimate, in runs that are planned to take a second or more | As estimated |
+| Failures | The latest 16 losses during runs, and the worker-hours of those runs | 0.001 a worker-hour, each of one machine |
+
+A speed is the median of its latest five readings. A worker is lost if it goes during a run without draining. One loss alone
+raises no rate, and a calm spell lowers it again. `--failure-rate R` replaces the measured losses by R failures a worker-hour.
+
+Measurements choose only the modes of edges. Until the cluster has measured more losses than are assumed, or a rate is given, they
+make no edge durable, so a wrong reading cannot cost a calm cluster a copy. They survive a failover and a restart.

@@ -5,7 +5,7 @@
 The targets for 200 one-core workers and 12 billion events were 0.65 of 0.2.0's time, workers idle for at most a tenth of the time before the first
 upload, and 1.3 times what 16 workers take for the same share. 0.3.0 missed all three, at 0.74 to 0.90, a fifth, and 1.8.
 0.4.0 takes 0.64 in first runs, with little margin, and 0.61 later. **It still misses the other two**, at 0.17 and 1.7.
-The runs are in [the manual](../docs/benchmarks-at-scale.md#040-against-020). This page accounts for the seconds.
+The runs are in [the manual](earlier-clusters.md#040-against-020). This page accounts for the seconds.
 
 ## Each part and its limit
 

@@ -1,5 +1,7 @@
 # A backfill holds tonight's run, even on another series
 
+Superseded by [priorities](priorities.md).
+
 Known since the queue was built, and left open. It costs time and never a wrong answer.
 
 A series' name can come from the data, as in `next_number(depot, ...)`, so the ledger learns a run's series only at its commit.

@@ -65,3 +65,15 @@ We traced the system calls of uploads of 3 MB on one machine.
 SeaweedFS's source agrees: the gateway's upload does not pass the flag on, and neither does a volume server to its
 replicas. So the manual recommends MinIO with `MINIO_FS_OSYNC=on`. The cost of those calls of `sync()` was not measured, and
 neither store was put through a real power loss here.
+
+## Faults during a publication, as of 0.11.0
+
+Before a commit the leader confirms that every file is there with its size. If one is not, the run starts again, and after
+three executions it fails by name.
+
+A leader hands over when the warehouse has failed, refused it or answered nothing for 15 s, and another coordinator can use it.
+Through an outage that all share, it stays and its runs wait. A submission waits until its deadline while the store throttles or hangs. It is
+refused once the warehouse has failed in another way for 25 s. 
+Any later leader finishes a publication, and a paused leader that wakes can only repeat what it had begun. Files are deleted only for runs
+that the ledger knows to be failed or published, and in a folder's staging for those that a lost ledger left open. On S3 every try at an upload has a name of its own, so one that lands late changes
+no published file.

@@ -47,3 +47,50 @@ all, against 6.0 million, so that is no reason to switch.
 
 At 4,000 workers and 40,000 tasks a flat exchange is 160 million messages. Large clusters push through
 [a grid](grid.md), which rests on pushes being only a prefetch.
+
+## How rows move, as of 0.11.0
+
+producer --push--> home's inbox --fold--> consumer   the usual way, while the producers still run
+    consumer --where?--> leader --> holder --pull-->     whatever is missing
+
+A *block* is all of one task's rows for one partition. Each partition has a *home* among the workers that are up.
+A consumer takes each block once and whole, from whichever attempt delivers it first, and takes a slot only
+when it has them all.
+
+Blocks take at most a quarter of a worker's heap, and the rest go to `scratch/blocks` in its folder. They carry
+checksums, and are freed when no task could need them again. Those behind a durable edge stay while a quarter of that memory is free, in case
+both copies are lost. A worker empties its scratch when it starts, so what it held
+before a restart is made again. Before publication the leader checks digests of what every task read against what the accepted
+attempts made; if two attempts differed and that mattered, the run fails.
+
+### Folding
+
+A dedup, an aggregate, a sort and a join's table do not mind the order of their input. A home *folds* each whole block into
+them as it arrives, and the task later reads only the blocks that are left. The home keeps the blocks too, so a fold may be
+given up at any time: when a running task needs its memory, or when the task runs elsewhere. The task then reads all of its blocks.
+
+### Storing
+
+A task that writes a table gives up its slot before it uploads. Its blocks are read at once, but it is finished only when its
+files are durable, and the run is published only after that. If the upload fails or the worker is lost, the task runs again. A
+choice is agreed only after its upload. A worker with several uploads under way for each slot starts no further task.
+
+### Broadcasts
+
+Plans and wide broadcasts travel down a tree of workers. Many small blocks, such as one total from each task, go to one worker
+first. This *collector* sends them down one tree together, which saves a message for every pair of workers. If it is lost, the
+producers send to another. Once the readers have begun, they pull what they lack from each producer instead.
+
+### The grid
+
+In a large cluster blocks take two hops, along the sender's row and then down the reader's column. Rows are whole machines.
+
+| Cluster | Through the grid |
+|---|---|
+| Up to 128 workers | nothing |
+| Up to 1,200, with a machine each | pushes of under 16 kB for a home, and wide broadcasts |
+| Any other | all pushes, and pulls from producers |
+
+`RECKON_JAVA_OPTIONS=-Dreckon.exchange=flat`, `mixed` or `grid` on the coordinators forces one of these. A relay stores and
+merges blocks while nobody can be waiting. It promises nothing: the producer keeps what it sent by relay, even
+on a `stream` edge.

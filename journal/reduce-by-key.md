@@ -42,6 +42,7 @@ A sieve goes to every worker, so more workers do not make it cheaper. At 30 bill
 1.8 GB, on workers with 4 GB. Only keys with both a passing and a failing row need the sieve, and finding them sends 12 bytes a
 row before packing. The planner prices both in seconds against doing nothing, and refuses a sieve above 15% of a worker's memory.
 For 500 workers it chooses the contested keys. That choice rests on estimates: this way has been run only at 200 million events.
+On real workers it was slow, and [a smaller sieve of the passing keys](small-sieves.md) took its place on this night.
 
 ## Joins
 

@@ -47,3 +47,23 @@ rolled back a minority, and started them in random order:
 | 5 | 18 | 8 | 25 | 1,740 | 0 | 10.8 s |
 
 The return includes starting JVMs on a busy machine. No round needed an operator.
+
+## The gate and the elections, as of 0.11.0
+
+A coordinator cannot tell that its disk is old. So after every start it neither votes nor acknowledges entries until one
+of these holds:
+
+1. The leader has committed a new entry without it.
+2. There is no majority, every member has reported its log, and this one is among the highest needed to make a majority.
+
+No acknowledged entry is lost as long as at most a minority of disks is old or empty at one time. A coordinator counts as
+ready once it has also applied the leader's log. Until then `reckon status` says what it waits for.
+
+Links between coordinators always use mutual TLS. Only a coordinator's certificate is accepted; host names are
+not checked.
+
+A follower stands for election after 250 to 400 ms of silence. The upper figure doubles, up to 3.2 s, with each sign of
+overload within 30 s but the first: a new term, or a stall of 150 ms in the coordinator's own process. So a starved
+cluster keeps its leader, and a second failover within 30 s is still quick, but a third takes up to twice as long. For
+distant coordinators, raise the lower figure on all of them with `RECKON_JAVA_OPTIONS=-Dreckon.electionTimeoutMillis=600`;
+the others follow in proportion.

@@ -74,10 +74,26 @@ the gain is to be expected only with thousands of files, and is not measured.
   the page 4%, and the SDK's work for each request 12%, beside 18% for the compiler. Alone, 375 reads of 4 MB took 1.8 s through the SDK and the
   race, and 0.7 s with a presigned address and `HttpURLConnection`.
 
+## Reading ahead, as of 0.11.0
+
+### The page cache
+
+Files of a folder are read ahead through the operating system's cache. On Linux, if one machine's share of the needed columns is larger
+than its available memory, they are read directly from the disk instead, which takes less processor time and evicts nothing. A scan then holds up to
+24 MB of buffers.
+
+### S3
+
+Each node has its own [endpoint and credentials](../docs/ledger.md#s3). Only the needed columns of a Parquet file are
+fetched. Nested columns and unusual types go through a local copy in the temporary folder.
+
+A scan reads ahead across row groups and files, by up to 128 MiB and a sixteenth of the worker's heap, so a worker with
+under 3 GB may not fill a fast link. Every read names the object's ETag, and one that is late is sent again.
+
 ## What is left
 
 - Signing reads without the SDK's pipeline would save up to 0.7 s a GB, at the price of a second way to address
   objects and read errors. Not built.
 - Tasks do not overlap. Each waits two round trips for its first rows, and the link is idle while its last blocks are
   decoded: 60 ms a task for Parquet and 130 ms for CSV at 400 MB/s. Fewer scan tasks for input on S3 would shrink that.
-- Not measured: TLS, and S3 itself. On [real machines](../docs/benchmarks-at-scale.md#input-on-s3) the scan gets about four fifths of what bare reads do, and admission takes 3 s.
+- Not measured: TLS, and S3 itself. On [real machines](earlier-clusters.md#input-on-s3) the scan gets about four fifths of what bare reads do, and admission takes 3 s.

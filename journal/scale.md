@@ -181,3 +181,21 @@ input. The simulator had said 42.1 s for 500 and 32.2 s for 1,000, before the ru
 
 **No groups up to 1,000 machines.** The limit is one core. The leader used 0.13 of one at 16 workers, 0.33 at 200, 0.4 to 0.8 at 499 (the most with polling
 clients), 0.55 at 965 and 0.43 at 2,104 slow processes. A newly started leader with those clients reached 1.3 at 499, on four cores. With stand-ins for 4,000 workers it used 1.17, so groups are due there. They have not been built.
+
+## Simulated nights of release 0.2.0
+
+4,000 workers have not been run. These are [simulated](../docs/recovery.md#simulated) nights of 30 billion events, one each, at `f9215a8`:
+
+    bin/reckon simulate examples/settlement/settlement.sql --input night --set day=2027-01-04 \
+        --workers 4000 --workers-per-machine 4 --slots 1 --worker-memory 3g --nights 1
+
+The input was the night's customers and rates, and eight of its event files, each linked under 1,875 consecutive names.
+
+| Workers | Machines | Simulated | Measured | Simulating took | With a heap of |
+|---|---|---|---|---|---|
+| 500 | 500 | 38.9 s | 34 to 38 s | 1.5 minutes | 20 GB |
+| 1,000 | 1,000 | 37.0 s | 41.8 s, on 965 | 4.5 minutes | 20 GB |
+| 4,000 | 1,000 of 4 cores | 55.0 s | | 7.5 minutes | 30 GB, of which 19 were used |
+
+At 4,000 the plan has 148,000 tasks, most of them shorter than 0.2 s, and the simulated leader, of two cores, falls behind with their messages. Nine
+exchanges were only outlined there, which makes steals too cheap.

@@ -100,3 +100,55 @@ Faults were planted in the engine, and run on 300 seeds:
 | The collector does not let go of its blocks | 122 |
 | A job takes its state in the middle of a step | 0; 40 once a simulated step changed the state at its start |
 | A block that comes again is folded again, or a state with a replaced block is used | 0; `FoldingTest` now holds each |
+
+## The rules, as of 0.11.0
+
+### Who runs a task
+
+The stage with the longest chain of stages behind it goes first. A task is queued at its home, or at a machine with its
+files. The leader estimates when each attempt will end, from the stage's other tasks and the worker's speed. Fetching input,
+computing and storing are timed apart, and a task counts as quicker where its input is folded. Two policies read that estimate:
+
+| Policy | An idle worker | Unless |
+|---|---|---|
+| Work stealing | takes a queued task from whoever would be done last | moving its input costs more than it saves |
+| Speculation | runs a copy of an attempt that it would beat, and the first to finish counts | a copy would take from others: only a few run when they need the store, or when workers are crowded |
+
+Workers are *crowded* if those of some machine have more slots than it has cores, or if many stall. Give a machine no more
+slots than cores, or slow tasks are copied later and bad links are found later.
+
+### When a worker is lost
+
+Each block that went with a worker is found again like this:
+
+```mermaid
+flowchart TD
+    lost["A worker is lost"] --> move["Its partitions and unfinished tasks are spread over the others"]
+    move --> need{"Does an unfinished task need the block?"}
+    need -->|no| nothing["Nothing is redone"]
+    need -->|yes| held{"Does a live worker hold it?"}
+    held -->|"yes: kept by its producer, or a durable copy"| pull["The consumer pulls it"]
+    held -->|no| choice{"Is it an agreed choice?"}
+    choice -->|no| rerun["Its producer task runs again"]
+    rerun -->|"for each block of its own input"| held
+    choice -->|yes| restart["It is drawn again, and the stages that read it run again"]
+```
+
+The loop ends at blocks that are still held, or at the input files. A new leader starts from what the workers say they
+hold, and then does the same.
+
+A run that has had two failures more than a second apart expects more. From then on it gives a second worker a copy of each output that
+is still to be read, where copying is quicker than the reruns that it should save, and keeps the blocks behind durable edges.
+
+### When a worker comes
+
+A worker that joins or returns becomes a home and a relay at once. The leader announces it, and every worker works out the same new homes:
+
+| The stage's input | Its homes |
+|---|---|
+| has not been begun | are dealt anew over all workers. |
+| is being made | move as little as evens the shares out. Producers send the moved partitions again, also when a worker has left. |
+| is being read | stay. The newcomer steals tasks where that pays. |
+
+A worker that has missed a broadcast pulls it from an earlier reader, so that latecomers form a tree of their own. The number of tasks
+stays as it was planned.

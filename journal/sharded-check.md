@@ -78,3 +78,23 @@ bucket appeared. Three shards then found the exact reference's output right (3,0
   where the manifest says `created`. Only a trial with a real cluster's output showed it.
 - A check is as parallel as the run's files. The reference writes its lines as one file, which took one shard 47 s.
   Reckon's 48 files of lines took 16 shards 4 s.
+
+## Its cost before 0.2.0
+
+At `8312f94` on an otherwise idle 32-core AMD EPYC (Zen 3), with a folder as the store and one thread a shard. Each was timed once:
+
+| Night | Command | Shards | Seconds |
+|---|---|---|---|
+| 1 billion events | `expect` | 16 | 34 |
+| 1 billion events | `check` of a run of Reckon | 16 | 5 |
+| 1 billion events | `check` of the reference's output, whose lines are one file | 16 | 47 |
+| The hard night, 200 million | `expect` | 16 | 20 |
+| The hard night, 200 million | `check` of the reference's output | 16 | 7 |
+
+`expect` sent 1.6 bytes through the store for each event of the night, and 4.8 for the hard night.
+[The journal](sharded-check.md) has earlier trials of its size: 2 GB of disk for a reducer with the rows of 200 million
+events of the hard night, and 1.4 GB of memory for a shard with 14 million rows and 6 million customers.
+
+With N shards and R reducers, `expect` makes N × R range reads, about 8 N other requests, and polls. `check` makes about
+6 N requests for a run, besides reading it. These counts are from the code; the most shards that have run together are 500.
+On one-core machines `expect` then took about 5 minutes, with the wait for the last share, and `check` 10 to 15 s a run.

@@ -77,10 +77,51 @@ sees every worker and task. Its first run at that size found that [knocks could 
 
 **For long no night on 4,000 workers ended.** After 40 simulated seconds, each further one took minutes. Counting messages by
 kind showed 3.5 million between workers in that second. The plan for this size has a broadcast from 8,000 tasks, which was counted as 8,000 blocks and so never
-outlined, though each of 4,000 workers gets every one. Counted as 32 million (`61c867c`), the night [ends](../docs/benchmarks-at-scale.md#simulated) at 55.0 s.
+outlined, though each of 4,000 workers gets every one. Counted as 32 million (`61c867c`), the night [ends](earlier-clusters.md#simulated) at 55.0 s.
 Real workers would have to carry that broadcast, of 96 kB in all. Gathering it in one task first would be the planner's part, and has not been built.
 
 Four times the cores are slower than the 37.0 s of 1,000 workers. With more edges outlined, a trace showed the leader, of two cores, 0.5 to 1.3 s behind for most of the first 40 s: it passes
 3,000 to 4,000 tasks a second, and the plan has 148,000. Fewer, larger tasks or groups under the leader would be the remedies. Neither was tried.
 
 The planner samples eight places, so an input of links needs eight different files, each under consecutive names.
+
+## The model and its forecasts, as of 0.11.0
+
+Task times are the planner's estimates with log-normal noise. A machine has 75 MB/s each way for each core and a disk of
+300 MB/s, a failed one is replaced after a minute, and input is readable everywhere. The rest is fitted to
+[one-core cloud machines](../docs/benchmarks-at-scale.md), and `--ideal` leaves it out:
+
+| Cost | Value |
+|---|---|
+| A task's own processor time | half of the estimate, times `--task-factor` |
+| Folding | up to half of that time moves before the task's start; this share is assumed |
+| Machines' speeds | differ by up to 2.2 times; each runs at a third of its speed for 5% of the time |
+| Processor time at each end | 150 µs a message, 10 µs a block, 18 ns a byte; `--cores-per-machine` models overload |
+| Admission | 0.4 s and 0.07 ms a file |
+| The warehouse | 3 million rows a second for each of `--store-cores` |
+
+| Settlement job, 60 million events a worker | Simulated | Measured, warm processes |
+|---|---|---|
+| 16 workers | 21.7 s | 16.9 s |
+| 200 workers | 32.1 s | 27.4 s |
+
+These are the sizes that it was fitted to. Compilation and
+TLS handshakes are not modelled. [The full night](earlier-clusters.md#simulated) has been simulated on up to 4,000 workers.
+An exchange of over 25 million blocks is only outlined, as a barrier and a cost, and the output says so. A broadcast counts once
+for each worker that reads it.
+
+These figures are for an outline of the settlement job on 132 one-core machines, with three copies of each input file, or with shared input where a third leaves for good.
+Each row has three simulated nights.
+
+| Fault | Seconds |
+|---|---|
+| None | 33, 34, 32 |
+| Half of the workers wake a second after the start | 32, 33, 29 |
+| Three workers lack a third of their links | 35, 33, 34 |
+| A third is drained during the dedup | 42, 47, 42 |
+| A third is killed then | 48, 47, 48 |
+| All machines lose power for 4 s as lines are written | 68, 69, 67 |
+| A third is cut off for 40 s, with every copy of some files | 70, 68, 68 |
+
+To repeat them, run `reckon.simulator.Experiments outages 132 3` on the test class path of the `simulator` module; `schedules 200 3` has smaller faults, and `reckon.simulator.Churn 132 3 8 1.2` a kill every 1.2 s.
+`reckon.simulator.Seeds 0 10000` runs random plans, trials and priorities under random faults, also of the store, and checks the promises; a seed replays its night.

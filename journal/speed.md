@@ -207,3 +207,147 @@ A fault added at most 1.4 s at `69d87e4`, and 2.9 s at `a5b9074`, when the leade
 worker killed at 0.5 s added 4.7 s to a run of 9, and a leader 4.5 s.
 
 `first-version` with the naive plan took 70.5, 54.4 and 56.9 s at best, and shuffled 6,070 MB; its last output was not checked.
+
+## Release 0.11.0 against 0.8.0
+
+[The benchmarks](../docs/benchmarks.md) have the method. It gave 0.79 of 0.8.0's time on a first run, and 0.82 later. The same method had given 0.80 and 0.78
+for `af667a4b`, shortly before 0.10.0 (5.54 against 6.89 s, and 3.91 against 4.99 s). **So the work since then shows no gain on this job on one machine.**
+The hard night went from 0.75 and 0.71 to 0.68 and 0.72, and a million events from 0.71 and 0.66 to 0.62 and 0.57. Those are two series on different machines of one kind, so small differences mean little.
+
+The cluster's start had not been timed beside them before. It took 11.0, 10.9 and 10.7 s against 9.1, 9.7 and 9.5 s, which is as much as the first run gains. We did not profile it.
+
+## The tables of release 0.4.0 and before
+
+These were the manual's, on 8 cores of a Zen 3. Times are seconds, with CPU seconds in brackets.
+
+### The main job: 200 million events, 11 GB
+
+    SEED=65746 bench/peers.sh DIR
+
+It needs Linux, micromamba and Maven. Reckon is `fcc6510`. Release 0.2.0 (`345c739`) ran before each round, with the next section's command.
+
+| | Reckon | Polars | DuckDB | Spark with Comet | Reckon 0.2.0 |
+|---|---|---|---|---|---|
+| First run, round 1 | 6.20 (41) | 6.80 (35) | 6.84 (47) | 24.91 (162) | 8.20 (61) |
+| round 2 | 5.93 (40) | 6.77 (36) | 6.36 (43) | 23.30 (150) | 7.06 (48) |
+| round 3 | 6.19 (41) | 7.03 (37) | 7.31 (50) | 27.56 (175) | 6.51 (46) |
+| **Median, and its ratio to Reckon's** | **6.2** | **6.8, 1.10 times** | **6.8, 1.11 times** | **24.9, 4.0 times** | **7.1, 1.14 times** |
+| Second and third run, round 1 | 4.43 (29), 4.28 (28) | 7.11 (39), 6.93 (37) | 6.20 (43), 6.29 (44) | 17.81 (113), 17.52 (108) | 6.10 (41), 5.96 (39) |
+| round 2 | 4.54 (30), 4.83 (32) | 6.92 (38), 6.58 (35) | 5.92 (41), 6.07 (42) | 15.52 (99), 14.94 (93) | 5.69 (38), 5.20 (34) |
+| round 3 | 4.61 (30), 4.49 (28) | 6.99 (38), 6.95 (38) | 6.77 (47), 6.74 (47) | 17.01 (108), 15.07 (92) | 5.00 (33), 4.75 (32) |
+| **Median, and its ratio to Reckon's** | **4.5** | **6.9, 1.54 times** | **6.2, 1.38 times** | **16.3, 3.6 times** | **5.4, 1.21 times** |
+
+Reckon is the fastest in every round, **but it misses all our targets against these engines.** On later runs they are 2.5 times the speed of
+Polars and of DuckDB, and 6 times Comet's. On a first run it is 1.5 times the best of them; there the lead is about the size
+of the noise, and Polars needs less CPU.
+On a Zen 5, an older commit's first run [lost to DuckDB's](#earlier-figures); we have not repeated that.
+
+### CSV and Parquet, against release 0.2.0
+
+    bin/reckon bench --events 2e8 --seed 94886 --dir DIR --workers 4 --slots 2 --cores 8 --runs 3 [--format csv]
+
+The two took turns for three rounds, on another machine of the same kind. The CSV night is 36 GB.
+
+| Night | Run | 0.2.0 | `53f6eec` | Medians |
+|---|---|---|---|---|
+| Parquet | First | 6.72, 6.66, 6.33 | 6.70, 6.09, 7.75 | 6.7 (45) and 6.7 (45) |
+| | Second | 5.40, 5.56, 5.16 | 5.01, 4.67, 5.68 | |
+| | Third | 5.59, 5.58, 5.00 | 4.79, 4.39, 5.30 | Of both: 5.5 (37) and 4.9 (32) |
+| CSV | First | 11.31, 12.37, 12.35 | 9.56, 8.74, 9.89 | 12.4 (87) and 9.6 (65) |
+| | Second | 9.52, 10.49, 10.36 | 7.38, 6.58, 7.13 | |
+| | Third | 9.40, 9.93, 9.66 | 7.11, 6.13, 6.38 | Of both: 9.8 (69) and 6.8 (46) |
+
+CSV takes 1.4 times as long as Parquet, within our target of twice, and 23 to 30% less than with 0.2.0. On Parquet, later runs take 11% less here and 17% less
+in the table above. **On the first run a gain is not certain:** 12% above, and none here, where 0.2.0 won all Parquet runs of the third round.
+
+### Older figures
+
+These are **older**. They are of `8312f94`, before 0.2.0, with seed 30518 (`SEED=` for the scripts, `--seed` for `reckon bench`).
+The main job then took 8.5 s first and 6.8 s later on their machine. **Side by side** marks up to four benchmarks at once, each on its own 8 cores, which
+slows them by a changing amount.
+
+#### Other nights
+
+    ROUNDS=1 ENGINES='reckon comet' bench/peers.sh DIR hard
+    ROUNDS=1 ENGINES='reckon spark' bench/peers.sh DIR csv
+
+On the hard night the filter on `event_type` may not pass the first dedup. It took 1.2 times as long as the main job.
+Each night has one round, so the ratios are rough.
+
+| Night of 200 million | Engine | First run | Second | Third | Ratio to Reckon, first and later |
+|---|---|---|---|---|---|
+| Hard | Reckon | 9.8 (69) | 8.4 (58) | 8.1 (56) | |
+| | Spark with Comet | 46.0 (301) | 36.8 (245) | 37.1 (240) | 4.7, 4.5 |
+| CSV | Reckon | 13.3 (93) | 11.0 (76) | 11.6 (80) | |
+| CSV, side by side | Reckon | 18.2 (129) | 16.1 (113) | 14.2 (99) | |
+| | Spark, given the schema | 118.5 (825) | 103.5 (649) | 87.1 (586) | 6.5, 6.3 |
+
+Spark's plan for the hard night broadcasts the billable keys; we tried no other. Without Comet it was
+[slower](#earlier-figures). The CSV night was not timed with Comet.
+
+#### Other sizes
+
+    bin/reckon bench --events 1e6 --workers 4 --slots 2 --cores 8 --runs 5
+    bin/reckon bench --events 1e9 --seed 30518 --dir DIR --workers 4 --slots 2 --cores 8 --runs 3 [--worker-memory 1g]
+
+| Events | First run | Later runs |
+|---|---|---|
+| 1 million | 2.13 (9) | 1.37 (5), 1.25 (4), 1.24 (4), 1.23 (4) |
+| 1 billion, 56 GB | 39.0 (288) | 36.7 (272), 34.3 (253) |
+| 1 billion, 1 GB a worker | 46.1 (341) | 42.9 (311), 40.3 (292) |
+| 1 billion on all 32 cores, with 8 workers of 4 slots and 4 GB | 15.9 | |
+
+[The audit](sharded-check.md) found the last run right, and the reference's output too.
+
+`explain` of the main job took 1.53, 1.27 and 1.31 s on a running cluster. Without one it plans in a new process, and took
+2.07, 1.92 and 1.94 s.
+
+#### Against the naive plan
+
+    bin/reckon bench --events 2e8 --workers 4 --slots 2 --cores 8 --runs 2 --plan naive
+
+| 200 million events | First run | Later runs | Rounds | Shuffled |
+|---|---|---|---|---|
+| The tag `first-version`, naive, side by side on another EPYC, seed 13952 | 91.9 (514) | 70.6 (381) | 15 | 6,083 MB |
+| Naive, side by side | 52.4 (396) | 42.9 (320) | 15 | 5,912 to 5,920 MB |
+| Default, medians of three rounds | 8.5 (57) | 6.8 (45) | 1 | 315 to 325 MB |
+
+That is 10 to 11 times as fast as `first-version`, with a nineteenth of its bytes. The ratio is rough, since the machines differ and only
+the default plan ran alone: against the best times that we have seen of `first-version`, 70.5 s first and 54.4 s later, it is 8 times.
+The journal has the job with [each rule off](rules-off.md).
+
+## Release 0.12.0
+
+[The benchmarks](../docs/benchmarks.md) have the figures of `cbbd4c69`: 0.74 of 0.8.0's time on a first run, and 0.77 later. We do not count that as a gain over 0.11.0, which did not run in these rounds.
+The host grew busier after the first of them, and one release's runs differ by more than that step. The mends for outages of the store came after this commit, and were not timed.
+
+**The planner had changed, so we looked for a regression.** `82ca0f41` (0.11.0) and then `cbbd4c69` each ran the other benchmarks once, on one machine, with three or four sets of 8 cores busy. Every result that was compared equalled DuckDB's.
+
+| Median seconds | 0.11.0 | DuckDB beside it | 0.12.0 | DuckDB beside it |
+|---|---|---|---|---|
+| TPC-H, second pass | 15.8 | 13.3 | 14.6 | 11.3 |
+| The twenty reports | 21.8 | 23.5 | 21.9 | 22.8 |
+| Report 01 | 1.70 | 3.12 | 2.09 | 3.14 |
+| `unnest/window` | 1.71 | 3.67 | 2.02 | 3.16 |
+| `sample-blind/broadcast` | 2.63 | 2.52 | 2.94 | 2.41 |
+
+The sums show none, though DuckDB's own time moved by 15%, which could hide one. The last three rows lost the most seconds, so the releases took turns on them for three more rounds, with a new cluster for each case.
+**None was slower then:** 0.11.0 took 1.97, 2.54 and 3.18 s, and 0.12.0 took 1.93, 2.40 and 2.99. Nor was `hot-after-join/first_value` (3.06 and 3.00).
+On those new clusters, `sample-blind/broadcast` took 1.16, 1.17 and 0.98 times its target, which it had met in the first series.
+
+**Little memory.** The three cases ran side by side on workers of 400 MB, and all miss the target of three.
+
+| Seconds | 2 GB | 400 MB | Ratio of medians |
+|---|---|---|---|
+| `dedup` | 5.10, 4.32, 4.05 | 18.6, 18.7, 18.0 | 4.3 |
+| `join` | 6.79, 5.49, 6.52 | 24.9, 23.6, 20.8 | 3.6 |
+| `number` | 8.00, 8.05, 7.87 | 39.5, 36.9, 30.6 | 4.6 |
+
+**The many-night settlement** ran beside those, on nights of 40 million events with seed 58779, and every output equalled the reference. Our time limits cut it short, to four pairs with 42 nights of 300,000 events behind them,
+where the target asks for 60 nights. The median is 1.20, and one pair misses 1.25. [The fuller series](sorted-claims.md#meeting-the-aim), on slightly earlier code, gave 1.17.
+
+| Night | 43, the clusters' first run | 44 | 45 | 46 |
+|---|---|---|---|---|
+| Many nights, s | 3.70 | 2.16 | 1.82 | 1.90 |
+| Main job, s | 3.05 | 1.82 | 1.53 | 1.39 |
+| Ratio | 1.21 | 1.19 | 1.19 | 1.36 |

@@ -73,3 +73,14 @@ Guests cost a sample and, for `ROWS`, a sort at the sender, so the planner uses 
 - **The join after the window.** At 30 billion events the invoices are estimated at 12 million rows, and the planner chose to hash all
   lines a second time rather than broadcast them. But the lines already lie in ranges of the customer. Each invoice now goes
   only to the ranges between the cuts before and after its key. That took the estimated bytes of the run from 178 to 155 GB.
+
+## When a window is cut into ranges, as of 0.11.0
+
+A window over more than about 500,000 rows runs on all workers. If the input's sample shows its keys to be even, it is
+partitioned by them. Otherwise a sample of its own rows cuts the order into ranges, each task runs the window on one range, and a small table tells it what the other ranges add.
+If at least half of a scan's filtered rows reach the window, the sample is read from the files beside the scan, so nothing waits for the cuts.
+
+A window slides if each of its calls is a `lag`, a `lead`, or any function over a frame of up to 1,000 `ROWS` each way or a
+constant `RANGE` of integers, decimals, dates or timestamps. If it has no key, or the input's sample shows a key with more than a
+task's share, it is cut into ranges too, and each range also gets the rows that its frames reach. Peers stay in one task.
+A frame that covers most of its key gains nothing, and sends the key's rows many times.

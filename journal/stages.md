@@ -57,3 +57,48 @@ share a task only if all their holders are the same.
 
 Planning the full night took 0.46 s warm, nearly all of it in summing the rows of 15,447 files again for every estimate.
 With that cached it takes about 60 ms on the busy machine, of which about 35 are placing and cutting.
+
+## The planner's steps and sizes, as of 0.11.0
+
+### From SQL to stages
+
+```mermaid
+flowchart TD
+    sql["SQL file"] -->|Binder| bound["Typed operators, one step a statement"]
+    subgraph rewriter ["Rewriter: what is computed"]
+        meaning["Fix the meaning: break ties, isolate random values, check for gaps"]
+        rules["Apply the rules: move filters, order joins, prune columns, add sieves"]
+        meaning --> rules
+    end
+    subgraph stager ["StagePlanner: where it is computed"]
+        place["Place each operator, with an exchange where rows must move"]
+        cut["Cut the operators into stages of tasks"]
+        rounds["Put agreements into rounds, and drop those that the input determines"]
+        modes["Price each edge: stream, keep or durable"]
+        place --> cut --> rounds --> modes
+    end
+    bound --> meaning
+    rules --> place
+    sample["File footers and a sample"] -. estimates .-> rules
+    sample -. estimates .-> place
+    modes -->|PlanChecker| plan["Stages, edges and rounds, recorded at admission"]
+```
+
+The meaning is fixed before any rule runs, which is why no rule and no estimate can change a result.
+
+Only emitting waits. A dedup, an aggregate, a window's sort or a join's table that reads straight from an exchange *folds*
+each block as it arrives, while the producers still run, in memory that running tasks leave free. A folded state is soft:
+after a retry, a steal or a shortage of memory the task reads the same blocks itself. Operators that DuckDB runs, such as
+ordered aggregates, take all their rows at once, although `explain` lists them among the folds.
+
+### Stages
+
+A shared step is computed once, and its readers run in its stage. If a reader must wait for something that depends on
+that stage, as a join with the step's own totals does, its rows wait on their worker on a *forward* edge.
+A task that writes hands on its blocks and frees its slot before its files are stored. A worker stores one large file a slot at a time.
+
+| Work | Tasks |
+|---|---|
+| Scan | One for each 30 ms of work, up to ten a slot (fewer from 1,200 slots), and one for each 350,000 rows while slots are idle. Files on workers' disks share a task only if the same machines hold them. |
+| After an exchange | One for each 125,000 rows, up to three a slot (two from 100 slots, one from 300), and no more than pay for their blocks and messages. More if a partition would pass a tenth of a slot's memory, as long as the blocks between two such stages, empty, would take at most 2% of the workers' memory. |
+| Writing | Thinly spread rows are first gathered, from up to eight tasks into one, since each task writes a file. |

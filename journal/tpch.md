@@ -114,3 +114,48 @@ At 69d87e4, beside three other benchmarks, they took 20.3 s against 120.7 s and 
 
 At 8312f94 the first measurement, on an older processor beside three other benchmarks, put DuckDB 1.85 times ahead, where the three
 above had 1.4 to 1.77. To see whether the code had slowed, it was repeated alone on a newer one, and gave 1.6. Both are published.
+
+## Beside Spark, at `8312f94`
+
+These were the manual's figures until 0.11.0, on 8 cores. A ran alone on a Zen 5, and B on a Zen 3 beside up to three other benchmarks.
+Spark ran in local mode with 24 GB, 16 shuffle partitions, broadcasts up to 64 MB and adaptive execution, without Comet or table statistics.
+
+### Each query
+
+Seconds, as the mean of the passes after the first. Every result of every pass was compared with DuckDB's: Reckon's are
+equal, and Spark's too, apart from quotients of decimals, which it rounds to six places.
+
+| Query | A: Reckon | Spark 4.1.2 | Spark / Reckon | DuckDB 1.5.1 | B: Reckon | Spark | Spark / Reckon | DuckDB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.78 | 10.56 | 13.5 | 0.56 | 1.24 | 15.86 | 12.8 | 0.71 |
+| 2 | 0.51 | 3.30 | 6.5 | 0.14 | 0.81 | 5.19 | 6.4 | 0.19 |
+| 3 | 0.84 | 4.76 | 5.7 | 0.44 | 1.33 | 5.37 | 4.0 | 0.61 |
+| 4 | 0.62 | 4.61 | 7.4 | 0.30 | 1.01 | 4.93 | 4.9 | 0.44 |
+| 5 | 0.95 | 8.83 | 9.3 | 0.52 | 1.69 | 11.62 | 6.9 | 0.71 |
+| 6 | 0.31 | 1.06 | 3.4 | 0.19 | 0.62 | 1.31 | 2.1 | 0.26 |
+| 7 | 0.75 | 9.77 | 13.0 | 0.45 | 1.48 | 11.66 | 7.9 | 0.61 |
+| 8 | 0.87 | 3.87 | 4.4 | 0.58 | 1.52 | 5.66 | 3.7 | 0.86 |
+| 9 | 1.41 | 9.52 | 6.8 | 1.28 | 2.35 | 11.67 | 5.0 | 1.74 |
+| 10 | 1.06 | 6.40 | 6.0 | 0.57 | 1.93 | 7.14 | 3.7 | 0.68 |
+| 11 | 0.22 | 1.75 | 8.0 | 0.09 | 0.54 | 1.23 | 2.3 | 0.11 |
+| 12 | 0.50 | 4.01 | 8.0 | 0.33 | 0.84 | 3.01 | 3.6 | 0.41 |
+| 13 | 1.17 | 6.41 | 5.5 | 0.79 | 1.64 | 6.13 | 3.7 | 1.15 |
+| 14 | 0.47 | 2.39 | 5.1 | 0.35 | 0.84 | 2.15 | 2.6 | 0.57 |
+| 15 | 0.49 | 3.23 | 6.6 | 0.26 | 0.93 | 3.51 | 3.8 | 0.41 |
+| 16 | 0.38 | 2.81 | 7.4 | 0.16 | 0.67 | 2.71 | 4.0 | 0.28 |
+| 17 | 0.79 | 12.55 | 15.9 | 0.36 | 1.51 | 12.28 | 8.1 | 0.60 |
+| 18 | 1.63 | 11.64 | 7.1 | 0.67 | 2.81 | 14.74 | 5.2 | 1.21 |
+| 19 | 0.49 | 3.84 | 7.8 | 0.42 | 0.76 | 3.40 | 4.5 | 0.66 |
+| 20 | 0.70 | 2.43 | 3.5 | 0.38 | 1.22 | 2.67 | 2.2 | 0.59 |
+| 21 | 1.77 | 13.60 | 7.7 | 1.71 | 3.62 | 14.79 | 4.1 | 3.10 |
+| 22 | 0.39 | 2.80 | 7.2 | 0.18 | 0.63 | 2.89 | 4.6 | 0.34 |
+| All | 17.1 | 130.1 | 7.6 | 10.7 | 30.0 | 149.9 | 5.0 | 16.2 |
+
+### Each pass
+
+| Seconds | A: first, cold | Second | Third | B: first, cold | Second |
+|---|---|---|---|---|---|
+| Reckon, from submit to visible | 21.1 | 17.3 | 16.9 | 35.5 | 30.0 |
+| Reckon, with 22 starts of `bin/reckon` | 30.9 | 26.7 | 26.3 | 52.8 | 45.9 |
+| Spark | 140.5 | 133.4 | 126.9 | 210.9 | 149.9 |
+| DuckDB | 11.4 | 10.8 | 10.7 | 15.7 | 16.2 |

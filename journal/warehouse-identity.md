@@ -85,3 +85,12 @@ or void, can still write its manifest on waking. No number is used twice, but th
   its first request would stay anonymous; a refusal now starts the search again, as does an expired token.
 - After `NoSuchUpload` the object's size would not tell this upload from an older one under the same key, so each upload
   marks its object.
+
+## The logbook and its checks, as of 0.11.0
+
+`WAREHOUSE/.reckon/`, or on S3 `PREFIX.data/.reckon/`, holds the warehouse's identity, the records of retired, void and failed runs,
+and a logbook with an entry for each takeover, commit, `void`, move of a series and amendment to an index. Each entry can be written once. A run becomes visible only after the
+entry of its commit. A second entry then moves its series, and only after that are its numbers shown. Never change this folder. A ledger that `init` has made takes an empty warehouse over.
+
+The leader checks the identity and the last entry every second, and spends a hundredth of its time on looking for missing files and for runs that it does not know.
+Up to 64 runs it also looks for those before each admission and commit. With seven years of nights, such a finding can take ten minutes or more.

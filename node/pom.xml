@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reckon</groupId>
     <artifactId>reckon</artifactId>
-    <version>0.9.0</version>
+    <version>0.12.0</version>
   </parent>
   <artifactId>reckon-node</artifactId>
   <description>The coordinator and worker processes</description>
@@ -31,7 +31,7 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
-      <artifactId>reckon-ledger</artifactId>
+      <artifactId>reckon-commit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

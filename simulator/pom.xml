@@ -4,10 +4,10 @@
   <parent>
     <groupId>dev.reckon</groupId>
     <artifactId>reckon</artifactId>
-    <version>0.9.0</version>
+    <version>0.12.0</version>
   </parent>
   <artifactId>reckon-simulator</artifactId>
-  <description>The scheduler, exchange and ledger on a virtual clock</description>
+  <description>The scheduler, exchange, ledger and commit on a virtual clock</description>
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>
@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
-      <artifactId>reckon-ledger</artifactId>
+      <artifactId>reckon-commit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

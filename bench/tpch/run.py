@@ -18,7 +18,6 @@ from decimal import Decimal
 from pathlib import Path
 
 import duckdb
-from pyspark.sql import SparkSession
 
 HOME = Path(__file__).resolve().parents[2]
 STATEMENT = re.compile(r"CREATE (VIEW|TABLE) (\w+) AS\s(.*?);", re.DOTALL)
@@ -74,6 +73,8 @@ def on_duckdb(work: Workload) -> Iterator[Engine]:
 
 @contextmanager
 def on_spark(work: Workload) -> Iterator[Engine]:
+    from pyspark.sql import SparkSession  # only here, so that --no-spark needs none
+
     os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
     os.environ["SPARK_SCALA_VERSION"] = "2.13"
     settings = {

@@ -28,6 +28,7 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
         <include>*.md</include>
       </includes>
     </fileSet>

@@ -23,7 +23,9 @@ spark = (
     )
     .config(
         "spark.driver.extraJavaOptions",
-        f"-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djavax.net.ssl.trustStore={TRUST_STORE}",
+        # The quick compiler alone gets 48 MB for its code, which Spark's generated classes fill.
+        "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m "
+        f"-XX:+UseSerialGC -Djavax.net.ssl.trustStore={TRUST_STORE}",
     )
     .getOrCreate()
 )

@@ -9,6 +9,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import reckon.warehouse.Records;
+import reckon.warehouse.Warehouse;
 
 /** Maven keeps the modules' dependencies pointing one way. These are the rules that it cannot see. */
 class ModuleBoundariesTest {
@@ -16,7 +18,12 @@ class ModuleBoundariesTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("reckon");
     private static final String[] PURE = {
-        "reckon.planner..", "reckon.schedule..", "reckon.exchange..", "reckon.protocol..", "reckon.ledger.."
+        "reckon.planner..",
+        "reckon.schedule..",
+        "reckon.exchange..",
+        "reckon.protocol..",
+        "reckon.ledger..",
+        "reckon.commit.."
     };
 
     @Test
@@ -46,7 +53,7 @@ class ModuleBoundariesTest {
                         "java.nio.file..", "java.nio.channels..", "java.net..", "java.sql..", "org.apache.ratis..")
                 .orShould()
                 .dependOnClassesThat()
-                .belongToAnyOf(Thread.class)
+                .belongToAnyOf(Thread.class, Warehouse.class, Records.class)
                 .orShould()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

@@ -35,6 +35,6 @@ class JoinedPollTest {
     }
 
     private static Request poll(String seconds) {
-        return new Request(List.of(), Map.of("wait", seconds), "{}");
+        return new Request(List.of(), Map.of("wait", seconds), "{}", Caller.CLUSTER);
     }
 }

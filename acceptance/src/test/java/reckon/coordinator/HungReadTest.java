@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
-import reckon.coordinator.commit.SharedReads;
+import reckon.coordinator.checks.SharedReads;
 
 /** A read that never returns, as from a mount that was replaced while it hung. */
 class HungReadTest {

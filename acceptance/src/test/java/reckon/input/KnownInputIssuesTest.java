@@ -363,9 +363,8 @@ class KnownInputIssuesTest {
                     "CREATE TABLE t AS " + query,
                     new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
                     catalog::pin);
-            return catalog.check(pipeline, pipeline.sources(), files(), _ -> true)
-                    .sources()
-                    .getFirst();
+            pipeline.sources().forEach(each -> catalog.refuseCopies(each, true, files()));
+            return catalog.check(pipeline, pipeline.sources()).sources().getFirst();
         }
     }
 }

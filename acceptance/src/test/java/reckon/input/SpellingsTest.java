@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.InputFiles;
 import reckon.input.site.LocalSite;
 import reckon.plan.Pipeline;
 import reckon.planner.Planner;
@@ -127,8 +126,7 @@ class SpellingsTest {
                 Catalog catalog = Catalog.shared(site, root, "")) {
             Pipeline bound =
                     Binder.bind("a.sql", sql, new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
-            Pipeline checked =
-                    catalog.check(bound, ReadFields.of(bound), new InputFiles(root, site, new TreeMap<>()), _ -> true);
+            Pipeline checked = catalog.check(bound, ReadFields.of(bound));
             Path output = engine.run(Planner.plan(checked, Statistics.NONE, InProcess.OPTIONS))
                     .output();
             return Integer.parseInt(RunningCluster.rows("SELECT count(*) FROM '" + output + "/t/*.parquet'")

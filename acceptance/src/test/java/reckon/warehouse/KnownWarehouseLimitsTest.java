@@ -51,7 +51,7 @@ class KnownWarehouseLimitsTest {
         Warehouse warehouse = new S3Warehouse(store, layout);
         Publication run = staged(new S3Staging(store, layout, RUN.runId(), root));
         warehouse.publish(run);
-        warehouse.retire(RUN.retired());
+        warehouse.retire(RUN.with(Retention.RETIRED));
         assertThat(warehouse.find("night")).isEmpty();
 
         var _ = store.create(layout.manifest("night"), new Manifest(RUN, run.files()).bytes());
@@ -110,10 +110,11 @@ class KnownWarehouseLimitsTest {
                 "night", night.paths().getFirst(), night.files().getFirst());
         Path place = root.resolve(file.path());
         byte[] bytes = Files.readAllBytes(place);
-        PublishedFile.confirm(root.toString(), List.of(file));
+        file.requireSame(PublishedFile.summed(root.toString(), List.of(file)).getFirst());
         bytes[bytes.length / 2] ^= 1;
         Files.write(place, bytes);
-        assertThatThrownBy(() -> PublishedFile.confirm(root.toString(), List.of(file)))
+        assertThatThrownBy(() -> file.requireSame(
+                        PublishedFile.summed(root.toString(), List.of(file)).getFirst()))
                 .hasMessageContaining("has changed");
     }
 

@@ -55,6 +55,9 @@ final class AdoptCommand implements Callable<Integer> {
     @Nullable
     String input;
 
+    @Option(names = "--mount", paramLabel = "NAME=PLACE", description = "As for run.")
+    List<String> mounts = new ArrayList<>();
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for run.")
     Map<String, String> variables = new TreeMap<>();
 
@@ -84,6 +87,7 @@ final class AdoptCommand implements Callable<Integer> {
                 .put("input_on_workers", inputOnWorkers)
                 .put("time_zone", timeZone)
                 .putPOJO("variables", variables)
+                .putPOJO("mounts", PipelineFile.placesOf(mounts))
                 .putPOJO("expect", expect == null ? null : ExpectedList.read(expect));
         PipelineRequest pipeline = ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
         IndexRequests.Adopt request = new IndexRequests.Adopt(pipeline, index, run, from, skip);

@@ -19,6 +19,7 @@ import reckon.bench.Fault;
 import reckon.example.PreparedNight;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
+import reckon.plan.Plural;
 import tools.jackson.databind.JsonNode;
 
 /** Scripts compare commits by this command, so its options and its last line do not change. */
@@ -130,16 +131,16 @@ final class BenchCommand implements Callable<Integer> {
         JsonNode run = timing.run();
         return String.format(
                 Locale.ROOT,
-                "%s: %.2f s (%.2f s from submit to visible), %.1f CPU s, %.1f task s, %d rounds, %d waits, %.1f MB shuffled, %d tasks, %d attempts",
+                "%s: %.2f s (%.2f s from submit to visible), %.1f CPU s, %.1f task s, %s, %s, %.1f MB shuffled, %s, %s",
                 run.path("key").asString(),
                 timing.seconds(),
                 run.path("seconds").asDouble(),
                 timing.cpuSeconds(),
                 run.path("task_seconds").asDouble(),
-                run.path("rounds").asInt(),
-                run.path("waits").asInt(),
+                Plural.of(run.path("rounds").asInt(), "round"),
+                Plural.of(run.path("waits").asInt(), "wait"),
                 run.path("shuffled_bytes").asLong() / 1e6,
-                run.path("tasks").asInt(),
-                run.path("attempts").asInt());
+                Plural.of(run.path("tasks").asInt(), "task"),
+                Plural.of(run.path("attempts").asInt(), "attempt"));
     }
 }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
 @Command(name = "cluster", description = "Starts and stops a cluster of processes on this machine.")
@@ -39,7 +40,7 @@ final class ClusterCommand {
         if (zones != null && zones < 1) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--zones must be at least 1");
         }
-        Layout.Size asked = options.orElse(new LocalCluster(folder).size());
+        Layout.Size asked = options.of(new LocalCluster(folder), zones != null);
         Layout.Size size =
                 zones == null ? asked : new Layout.Size(asked.workers(), asked.slots(), asked.workerMemory(), zones);
         LocalCluster cluster = LocalCluster.start(
@@ -53,10 +54,10 @@ final class ClusterCommand {
         printer.print(
                 started,
                 () ->
-                        "Ready: 3 coordinators, and workers: %d of %d slots and %s each.%nWeb page: http://%s/ (the password is in %s/token)"
+                        "Ready: 3 coordinators, and %s with %s and %s each.%nWeb page: http://%s/ (the password is in %s/token)"
                                 .formatted(
-                                        size.workers(),
-                                        size.slots(),
+                                        Plural.of(size.workers(), "worker"),
+                                        Plural.of(size.slots(), "slot"),
                                         size.workerMemory(),
                                         started.coordinators().getFirst(),
                                         started.credentials()));

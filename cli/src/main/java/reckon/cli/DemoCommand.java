@@ -19,6 +19,7 @@ import reckon.example.NightWriter;
 import reckon.example.PreparedNight;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.sql.Databases;
@@ -42,7 +43,7 @@ final class DemoCommand implements Callable<Integer> {
             say("Generating a night of a million events, and settling it in one DuckDB process to compare with.");
             PreparedNight night = PreparedNight.in(temporary.folder(), NIGHT, NightWriter.Format.PARQUET, false);
             Layout.Size size = Layout.Size.forThisMachine();
-            say("Starting 3 coordinators and " + size.workers() + " workers.");
+            say("Starting 3 coordinators and " + Plural.of(size.workers(), "worker") + ".");
             Client client = temporary.start(size, List.of()).client(ClusterOptions.PATIENCE);
             PlanningOptions options = CommandLine.populateCommand(
                     new PlanningOptions(), night.arguments().toArray(String[]::new));

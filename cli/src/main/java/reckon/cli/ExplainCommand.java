@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
         name = "explain",
         description =
                 "Shows how a pipeline would run: on --cluster as it is now, or else on a cluster of the given size.",
+        footer = "%nWith --analyze K in place of a file, it shows the plan of that run as it ran.",
         sortOptions = false)
 final class ExplainCommand implements Callable<Integer> {
     @Mixin
@@ -31,8 +32,7 @@ final class ExplainCommand implements Callable<Integer> {
     public Integer call() throws IOException {
 
         JsonNode explanation = cluster.cluster == null
-                ? planning.here(
-                        SizeOptions.asPlanned(size.orElse(LocalCluster.ofUser().size()), 1), Planning::explain)
+                ? planning.here(SizeOptions.asPlanned(size.of(LocalCluster.ofUser(), false)), Planning::explain)
                 : cluster.with(
                         ClusterOptions.PATIENCE,
                         client -> client.post("/v1/explain", planning.request(null, null, Waivers.NONE)));

@@ -8,6 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reckon.example.NightWriter;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
 @Command(name = "generate", description = "Writes a night of input for the settlement example.")
@@ -47,7 +48,9 @@ final class GenerateCommand implements Callable<Integer> {
         NightWriter.Written written = NightWriter.write(
                 night.night().withRisingIds(risingIds), folder, night.format, share(share, copies, zones));
         printer.print(
-                written, () -> "Wrote " + written.files() + " of the night's " + written.filesOfNight() + " files.");
+                written,
+                () -> "Wrote " + written.files() + " of the night's " + Plural.of(written.filesOfNight(), "file")
+                        + ".");
         return Main.DONE;
     }
 

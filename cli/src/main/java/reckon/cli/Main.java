@@ -6,18 +6,17 @@ import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import reckon.api.ApiJson;
-import reckon.api.PipelineRequest;
+import reckon.client.Endpoint;
 import reckon.client.NoMajorityException;
-import reckon.local.Layout;
 import reckon.net.Release;
 import reckon.plan.ReckonException;
-import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "reckon",
@@ -46,6 +45,8 @@ public final class Main {
             SimulateCommand.class,
             StatusCommand.class,
             OutputCommand.class,
+            ShowCommand.class,
+            DiffCommand.class,
             CancelCommand.class,
             VoidCommand.class,
             RetireCommand.class,
@@ -56,6 +57,7 @@ public final class Main {
             CoordinatorCommand.class,
             WorkerCommand.class,
             CredentialsCommand.class,
+            TokenCommand.class,
             ReferenceCommand.class,
             CompareCommand.class,
             GenerateCommand.class,
@@ -76,30 +78,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length > 0 && arguments[0].equals("run")) {
-            Thread.ofPlatform().name("codecs").daemon().start(Main::buildCodecs);
-        }
         if (arguments.length > 0 && List.of("coordinator", "worker").contains(arguments[0])) {
             System.setErr(Shown.asLog(arguments[0].equals("worker") ? System.err : new NeverStuck(System.err)));
         }
         System.exit(execute(arguments));
     }
 
-    /** This takes as long as reading the options, and can go on beside it. */
-    private static void buildCodecs() {
-        var _ = ApiJson.MAPPER.readerFor(JsonNode.class);
-        var _ = ApiJson.MAPPER.readerFor(Layout.class);
-        var _ = ApiJson.MAPPER.writerFor(PipelineRequest.class);
-    }
-
     static int execute(String[] arguments) {
-        CommandLine line = new CommandLine(new Main());
-        // Reading every command's options would cost each call a tenth of a second.
-        List<Class<?>> named = COMMANDS.stream()
-                .filter(command -> arguments.length > 0
-                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
-                .toList();
-        (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
         boolean json = List.of(arguments).contains("--json");
         for (String argument : arguments) {
             if (argument.indexOf(UNDECODED) >= 0) {
@@ -109,6 +94,29 @@ public final class Main {
                                 + " terminal, in that encoding; this machine also needs the locale C.UTF-8.",
                         json);
             }
+        }
+        Optional<? extends Callable<Integer>> usual = arguments.length > 0 && arguments[0].equals("run")
+                ? UsualRun.parse(List.of(arguments).subList(1, arguments.length))
+                : UsualQuestion.parse(List.of(arguments));
+        usual.ifPresent(_ -> Endpoint.prepare());
+        try {
+            return usual.isPresent() ? usual.get().call() : parseAndExecute(arguments, json);
+        } catch (Exception e) {
+            return report(e, json);
+        }
+    }
+
+    private static int parseAndExecute(String[] arguments, boolean json) {
+        CommandLine line = new CommandLine(new Main());
+        // Reading every command's options would cost each call a tenth of a second.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        if (AnalyzeCommand.isAskedBy(arguments)) {
+            line.addSubcommand(AnalyzeCommand.class);
+        } else {
+            (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
         }
         line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import reckon.client.Client;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 
@@ -66,8 +67,7 @@ final class NamespaceCommand {
         List<String> tables =
                 namespace.path("tables").valueStream().map(JsonNode::asString).toList();
         int runs = namespace.path("runs").asInt();
-        String contents =
-                runs == 0 ? "no run yet" : runs + (runs == 1 ? " run: " : " runs: ") + String.join(", ", tables);
+        String contents = runs == 0 ? "no run yet" : Plural.of(runs, "run") + ": " + String.join(", ", tables);
         List<String> lines = new ArrayList<>();
         lines.add(String.format(
                 Locale.ROOT,

@@ -17,6 +17,7 @@ import reckon.coordinator.planning.PublishedView;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
 import reckon.local.LocalCluster;
+import reckon.plan.Priority;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.planner.PlanOptions;
 import reckon.sql.bind.RejectTable;
@@ -25,7 +26,7 @@ import reckon.warehouse.Warehouse;
 /** What `run` and `explain` have in common. */
 final class PlanningOptions {
     @Mixin
-    PipelineFile pipeline;
+    PipelineFile pipeline = new PipelineFile();
 
     @Option(
             names = "--input-on-workers",
@@ -101,13 +102,18 @@ final class PlanningOptions {
     <T> T here(String warehouse, PlanOptions.Cluster cluster, Function<Planning, T> work) {
         PipelineRequest request = request(null, null, Waivers.NONE);
         try (LocalSite site = new LocalSite()) {
-            Catalog catalog = Catalog.shared(site, request.input(), warehouse);
+            Catalog catalog = Catalog.shared(site, request.root(), warehouse);
             PublishedView published = PublishedView.of(Warehouse.open(warehouse), replaces);
             return Planning.with(request, Instant.now(), catalog, site, published, cluster, work);
         }
     }
 
     PipelineRequest request(@Nullable String key, @Nullable Instant deadline, Waivers waivers) {
+        return request(key, deadline, waivers, false, Priority.NORMAL);
+    }
+
+    PipelineRequest request(
+            @Nullable String key, @Nullable Instant deadline, Waivers waivers, boolean dryRun, Priority priority) {
         return new PipelineRequest(
                 key,
                 pipeline.file.toString(),
@@ -115,7 +121,7 @@ final class PlanningOptions {
                 pipeline.absoluteInput(),
                 inputOnWorkers,
                 new TreeMap<>(pipeline.variables),
-                pipeline.timeZone,
+                pipeline.zone(),
                 expectFiles,
                 deadline == null ? null : deadline.toString(),
                 plan,
@@ -128,6 +134,9 @@ final class PlanningOptions {
                 expect == null ? List.of() : ExpectedList.read(expect),
                 maxRejects,
                 waivers.allowDuplicates(),
-                new TreeMap<>(lastSeen));
+                new TreeMap<>(lastSeen),
+                dryRun,
+                priority.text(),
+                PipelineFile.placesOf(pipeline.mounts));
     }
 }

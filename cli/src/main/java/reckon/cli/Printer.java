@@ -2,7 +2,7 @@ package reckon.cli;
 
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
-import reckon.api.ApiJson;
+import reckon.client.QuickJson;
 
 /** Prints a command's result, for people or for scripts. */
 final class Printer {
@@ -22,6 +22,6 @@ final class Printer {
     }
 
     static void printJson(Object result) {
-        System.out.println(ApiJson.MAPPER.writeValueAsString(result));
+        System.out.println(QuickJson.write(result));
     }
 }

@@ -15,6 +15,8 @@ import picocli.CommandLine.Option;
 import reckon.coordinator.admission.EarlierInput;
 import reckon.coordinator.planning.PublishedView;
 import reckon.local.Layout;
+import reckon.plan.Mounts;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.index.IndexHistory.Waivers;
@@ -89,19 +91,19 @@ final class ReferenceCommand implements Callable<Integer> {
                 warehouse == null || S3Address.matches(warehouse) ? null : Path.of(warehouse),
                 pipeline.variables,
                 lastNumbers,
-                pipeline.timeZone,
+                pipeline.zone(),
                 Runtime.getRuntime().availableProcessors(),
                 keepViews);
         String sql = RejectTable.addTo(pipeline.sql(), maxRejects);
         Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, replaces));
         List<String> tables;
         try (ReferenceInput input = new ReferenceInput(
-                Path.of(pipeline.input),
+                new Mounts(Path.of(pipeline.input).toRealPath().toString(), PipelineFile.placesOf(pipeline.mounts)),
                 published(),
                 view,
                 new Waivers(allowDuplicates, true),
                 out,
-                pipeline.timeZone,
+                pipeline.zone(),
                 this::plan)) {
             input.readTablesAsIn(
                     snapshotsOf == null
@@ -120,7 +122,7 @@ final class ReferenceCommand implements Callable<Integer> {
         }
         printer.print(
                 new TreeMap<>(Map.of("output", out.toAbsolutePath().toString(), "tables", tables)),
-                () -> "Wrote " + tables.size() + " tables to " + out);
+                () -> "Wrote " + Plural.of(tables.size(), "table") + " to " + out);
         return Main.DONE;
     }
 
@@ -133,7 +135,7 @@ final class ReferenceCommand implements Callable<Integer> {
 
         return planning.here(
                 published(),
-                SizeOptions.asPlanned(new Layout.Size(1, 1, "2g"), 1),
+                SizeOptions.asPlanned(new Layout.Size(1, 1, "2g")),
                 here -> here.plan().plan());
     }
 

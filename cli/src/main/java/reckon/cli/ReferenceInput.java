@@ -20,18 +20,21 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.coordinator.index.StandingClaims;
+import reckon.coordinator.planning.FolderPruning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.PinnedCopies;
 import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -42,7 +45,6 @@ import reckon.plan.Type;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.planner.rewrite.column.ReadFields;
-import reckon.s3.S3Address;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
@@ -72,7 +74,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
      * @param plan the run's, which is asked for only if some of the input is bad
      */
     ReferenceInput(
-            Path input,
+            Mounts input,
             String warehouse,
             Optional<PublishedView> history,
             Waivers waivers,
@@ -80,14 +82,14 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             String timeZone,
             Supplier<StagePlan> plan)
             throws IOException {
-        root = input.toRealPath().toString();
+        root = input.root();
         this.warehouse = warehouse;
         hasHistory = history.isPresent();
         this.timeZone = timeZone;
         this.plan = plan;
         catalog = Catalog.shared(site, root, warehouse);
         Optional<StandingClaims> claims = history.map(StandingClaims::new);
-        claims.ifPresent(found -> catalog.show(found::filesOf));
+        claims.ifPresent(found -> catalog.show(found));
         histories = claims.map(found -> new Histories(found::history, waivers)).orElse(Histories.NONE);
         copies = Files.createTempDirectory(Files.createDirectories(out).toRealPath(), ".input-");
     }
@@ -103,19 +105,27 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         Delivery delivery = new Delivery(files, expected);
         Pipeline pipeline;
         try {
-
-            pipeline = Binder.bind(
-                    file,
-                    sql,
-                    new BindSettings(variables, Instant.now(), timeZone, histories),
-                    delivery::foresee,
-                    catalog::pin);
+            BindSettings settings = new BindSettings(variables, Instant.now(), timeZone, histories);
+            pipeline = new FolderPruning(catalog, sql, timeZone, !expected.isEmpty())
+                    .bind(
+                            (foresee, sources) -> Binder.bind(
+                                    file,
+                                    sql,
+                                    settings,
+                                    specs -> {
+                                        delivery.foresee(specs);
+                                        foresee.accept(specs);
+                                    },
+                                    sources),
+                            catalog::pin);
         } catch (ReckonException unbound) {
             delivery.requireListedFiles();
             return;
         }
         delivery.requireAsListed(pipeline.sources());
-        catalog.check(pipeline, ReadFields.of(pipeline), files, delivery::isListed);
+        List<Source> read = ReadFields.of(pipeline);
+        read.forEach(source -> catalog.refuseCopies(source, delivery.isListed(source), files));
+        catalog.check(pipeline, read);
     }
 
     @Override
@@ -145,10 +155,11 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     /** Whether it is Parquet in which DuckDB finds the source's columns and types, and nothing that it may misread or refuse. */
     private boolean isPlain(Source source, String files, String direct) {
         if (source.spec().format() != SourceSpec.Format.PARQUET
-                || S3Address.matches(rootOf(source))
+                || source.spec().published()
                 || !source.spec().options().keySet().stream().allMatch("columns"::equals)
                 || source.files().stream().anyMatch(file -> file.path().contains("="))
-                || !InputFiles.areAlike(source)) {
+                || source.files().stream().map(Source.PinnedFile::path).anyMatch(Mounts.of(root)::has)
+                || !PinnedCopies.areAlike(source)) {
             return false;
         }
         String columns = Sql.commas(
@@ -170,12 +181,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     }
 
     private String copyOf(Source source) {
-        List<Column> all = IntStream.range(0, source.fields().size())
-                .mapToObj(id -> new Column(
-                        id,
-                        source.fields().get(id).name(),
-                        source.fields().get(id).type()))
-                .toList();
+        List<Column> all = source.columns();
         try {
             return copyOf(source, all, all, Expr.Literal.TRUE);
         } catch (ReckonException bad) {

@@ -10,17 +10,20 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
+import reckon.client.NoMajorityException;
+import reckon.plan.Plural;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "run",
@@ -29,13 +32,14 @@ import tools.jackson.databind.JsonNode;
 final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--key",
-            required = true,
             paramLabel = "K",
-            description = "The run's name. Repeating it attaches to that run or returns its result.")
+            description =
+                    "The run's name. Repeating it attaches to that run or returns its result. Only --dry-run needs none.")
+    @Nullable
     String key;
 
     @Mixin
-    PlanningOptions planning;
+    PlanningOptions planning = new PlanningOptions();
 
     @Option(
             names = "--deadline",
@@ -44,6 +48,18 @@ final class RunCommand implements Callable<Integer> {
                     "Fail unless committed by then: 90s, 15m, 06:00 or 2027-01-05T06:00Z. A time of day is the next one in --time-zone, or else in this machine's zone.")
     @Nullable
     String deadline;
+
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Run and check everything, and publish nothing. Every series counts from 0, and the output expires.")
+    boolean dryRun;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "P",
+            description = "low, normal (the default) or high. Higher runs get slots and the turn to number first.")
+    String priority = Priority.NORMAL.text();
 
     @Option(
             names = "--again",
@@ -57,21 +73,23 @@ final class RunCommand implements Callable<Integer> {
     boolean allowDuplicates;
 
     @Mixin
-    ClusterOptions cluster;
+    ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
-    Printer printer;
-
-    @Spec
-    CommandSpec command;
+    Printer printer = new Printer();
 
     @Override
     public Integer call() throws IOException {
+        if (key == null && !dryRun) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "Missing required option: '--key=K'. Only --dry-run needs none.");
+        }
         Instant due = deadline == null ? null : announce(deadline);
-        PipelineRequest request = planning.request(key, due, new Waivers(allowDuplicates, again));
+        PipelineRequest request =
+                planning.request(key, due, new Waivers(allowDuplicates, again), dryRun, Priority.parse(priority));
         return cluster.with(ClusterOptions.PATIENCE, client -> {
             try {
-                return conclude(follow(client, request));
+                return conclude(withTablesOfTrial(client, follow(client, request)));
             } catch (ReckonException e) {
                 if (e.kind() != ReckonException.Kind.TRANSIENT) {
                     throw e;
@@ -81,10 +99,24 @@ final class RunCommand implements Callable<Integer> {
         });
     }
 
+    /** Only its record has their rows, and warns if there are none. */
+    private static JsonNode withTablesOfTrial(Client client, JsonNode run) {
+        if (run instanceof ObjectNode trial && run.path("state").asString().equals("tried")) {
+            try {
+                client.poll(Client.runPath(run.path("key").asString()) + "/record")
+                        .ifPresent(record -> trial.setAll(((ObjectNode) record).retain("tables", "warnings")));
+            } catch (ReckonException | NoMajorityException e) {
+                trial.withArrayProperty("warnings").add("Its tables could not be listed: " + e.getMessage());
+            }
+        }
+        return run;
+    }
+
     private int conclude(JsonNode run) {
         run.path("warnings").forEach(warning -> Printer.printError("warning: " + warning.asString()));
         if (run.has("error")) {
-            Printer.printError("run " + key + " failed: " + run.path("error").asString());
+            Printer.printError((dryRun ? "the trial" : "run " + key) + " failed: "
+                    + run.path("error").asString());
             if (printer.json) {
                 Printer.printJson(run);
             }
@@ -96,9 +128,8 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private Instant announce(String text) {
-        boolean hasZone = command.commandLine().getParseResult().hasMatchedOption("--time-zone");
-        ZonedDateTime now =
-                ZonedDateTime.now(hasZone ? Deadline.zoneOf(planning.pipeline.timeZone) : ZoneId.systemDefault());
+        String zone = planning.pipeline.timeZone;
+        ZonedDateTime now = ZonedDateTime.now(zone != null ? Deadline.zoneOf(zone) : ZoneId.systemDefault());
         Instant due = Deadline.parse(text, now);
         System.err.println(Deadline.describe(due, now));
         return due;
@@ -110,6 +141,7 @@ final class RunCommand implements Callable<Integer> {
             return client.run(request, progress, run -> {
                 if (!admitted.getAndSet(true)) {
                     noteOtherDeadline(request, run).ifPresent(System.err::println);
+                    noteOtherPriority(request, run).ifPresent(System.err::println);
                 }
                 progress.accept(run);
             });
@@ -127,20 +159,40 @@ final class RunCommand implements Callable<Integer> {
                                         .orElse("none")));
     }
 
+    private static Optional<String> noteOtherPriority(PipelineRequest request, JsonNode run) {
+        return Optional.of(run.path("priority").asString(request.priority()))
+                .filter(own -> !own.equals(request.priority()))
+                .map(
+                        "The key's run was admitted earlier, and keeps its %s priority. To change it, cancel the run and submit it again."
+                                ::formatted);
+    }
+
     static String describe(JsonNode run) {
         return String.format(
                 Locale.ROOT,
-                "Published %s in %.2f s: %,d rows from %,d files, %d tasks in %d attempts, consensus rounds: %d, series: %d.%s%n%s",
+                "%s %s in %.2f s: %s, %s read, %s in %s, consensus rounds: %d, series: %d.%s%n%s",
+                run.path("trial").asBoolean(false) ? "Tried, with numbers that are not real," : "Published",
                 run.path("key").asString(),
                 run.path("seconds").asDouble(0),
-                run.path("input_rows").asLong(0),
-                run.path("input_files").asLong(0),
-                run.path("tasks").asLong(0),
-                run.path("attempts").asLong(0),
+                Plural.of(run.path("input_files").asLong(0), "input file"),
+                Plural.of(run.path("input_rows").asLong(0), "row"),
+                Plural.of(run.path("tasks").asLong(0), "task"),
+                Plural.of(run.path("attempts").asLong(0), "attempt"),
                 run.path("rounds").asLong(0),
                 run.path("series").size(),
-                coverage(run),
+                run.has("expires")
+                        ? rowsOf(run) + "\nIts output is kept until "
+                                + run.path("expires").asString() + "."
+                        : coverage(run),
                 run.path("output").asString());
+    }
+
+    private static String rowsOf(JsonNode trial) {
+        return trial.path("tables")
+                .propertyStream()
+                .map(table -> "\n  " + Shown.line(table.getKey()) + ": "
+                        + Plural.of(table.getValue().asLong(), "row"))
+                .collect(Collectors.joining());
     }
 
     /** A repeated key returns the old result, whatever has been published since. */

@@ -29,7 +29,18 @@ final class Shown {
 
     /** For one message, whose line breaks are its own. */
     static String lines(String text) {
-        return eachOnALine(List.of(text.split("\r?\n", -1)));
+        return isPlain(text) ? text : eachOnALine(List.of(text.split("\r?\n", -1)));
+    }
+
+    /** In a process that has just started, the patterns take a twentieth of a second for the names of a night's files. */
+    private static boolean isPlain(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            if ((next < ' ' && next != '\n') || next > '~') {
+                return false;
+            }
+        }
+        return true;
     }
 
     static String eachOnALine(List<String> texts) {

@@ -95,8 +95,8 @@ final class SimulateCommand implements Callable<Integer> {
         if (!(taskFactor >= 0.01 && taskFactor <= 100)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--task-factor must be from 0.01 to 100");
         }
-        PlanOptions.Cluster cluster = SizeOptions.asPlanned(workers, workersPerMachine);
         int cores = Objects.requireNonNullElse(coresPerMachine, workersPerMachine * workers.slots());
+        PlanOptions.Cluster cluster = SizeOptions.asPlanned(workers, workersPerMachine, cores);
         int store = Objects.requireNonNullElse(storeCores, Math.max(4, cores * cluster.machines() / 4));
         if (cores < 1 || store < 1) {
             throw new ReckonException(

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import reckon.local.Layout;
+import reckon.local.LocalCluster;
 import reckon.plan.ReckonException;
 import reckon.planner.PlanOptions;
 import reckon.task.MemorySplit;
@@ -25,12 +26,23 @@ final class SizeOptions {
     @Nullable
     String workerMemory;
 
-    static PlanOptions.Cluster asPlanned(Layout.Size size, int workersPerMachine) {
+    static PlanOptions.Cluster asPlanned(Layout.Size size) {
+        return asPlanned(size, 1, size.slots());
+    }
+
+    static PlanOptions.Cluster asPlanned(Layout.Size size, int workersPerMachine, int coresPerMachine) {
+        int machines = size.workers() / workersPerMachine;
         return new PlanOptions.Cluster(
-                size.workers() / workersPerMachine,
+                machines,
                 size.workers(),
-                size.workers() * size.slots(),
+                machines * Math.clamp(coresPerMachine, size.slots(), workersPerMachine * size.slots()),
                 MemorySplit.plannedBytesPerSlot(Sizes.bytes(size.workerMemory()), size.slots()));
+    }
+
+    /** @param hasZones whether the user has named any */
+    Layout.Size of(LocalCluster cluster, boolean hasZones) {
+        boolean named = hasZones || workers != null || slots != null || workerMemory != null;
+        return orElse(named && cluster.storedLayout().isEmpty() ? Layout.Size.forThisMachine() : cluster.size());
     }
 
     Layout.Size orElse(Layout.Size usual) {

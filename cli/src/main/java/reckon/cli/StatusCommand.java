@@ -3,16 +3,21 @@ package reckon.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
+import reckon.plan.Comparisons;
+import reckon.plan.Plural;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "status", description = "Shows the nodes, the runs and the series.")
@@ -84,13 +89,18 @@ final class StatusCommand implements Callable<Integer> {
         }
         lines.add("Runs");
         view.runs()
+                .valueStream()
+                .filter(run -> !(isComparison(run) && Client.hasEnded(run)))
                 .forEach(run -> lines.add(String.format(
                         Locale.ROOT,
                         "  %-24s %-10s %3.0f%%  %s",
                         run.path("key").asString(),
                         run.path("state").asString(),
                         100 * run.path("progress").asDouble(0),
-                        run.path("error").asString(run.path("waiting_for").asString(afterlife(run))))));
+                        termsOf(run)
+                                + run.path("error")
+                                        .asString(run.path("waiting_for").asString(afterlife(run))))));
+        lines.addAll(warningsOf(view.runs()));
         if (!view.refusals().isEmpty()) {
             lines.add("Refused submissions");
         }
@@ -109,6 +119,34 @@ final class StatusCommand implements Callable<Integer> {
         }
         view.namespaces().forEach(namespace -> lines.addAll(NamespaceCommand.linesOf(namespace)));
         return Shown.eachOnALine(lines);
+    }
+
+    /** Each text once, since one may hold for years of nights. */
+    private static List<String> warningsOf(JsonNode runs) {
+        Map<String, List<String>> keys = new LinkedHashMap<>();
+        runs.valueStream()
+                .filter(run -> !run.path("trial").asBoolean(false))
+                .forEach(run -> run.path("warnings")
+                        .forEach(text -> keys.computeIfAbsent(text.asString(), _ -> new ArrayList<>())
+                                .add(run.path("key").asString())));
+        List<String> lines = new ArrayList<>(keys.isEmpty() ? List.of() : List.of("Warnings"));
+        keys.forEach((text, own) -> lines.add("  %s%s: %s"
+                .formatted(
+                        own.getLast(),
+                        own.size() > 1 ? " and " + Plural.of(own.size() - 1, "earlier run") : "",
+                        text)));
+        return lines;
+    }
+
+    private static boolean isComparison(JsonNode run) {
+        return run.path("trial").asBoolean(false) && run.path("key").asString().startsWith(Comparisons.KEY_PREFIX);
+    }
+
+    private static String termsOf(JsonNode run) {
+        String priority = run.path("priority").asString("normal");
+        String kind = isComparison(run) ? "(a comparison) " : "(a trial: its numbers are not real) ";
+        return (run.path("trial").asBoolean(false) ? kind : "")
+                + (priority.equals("normal") ? "" : "(" + priority + " priority) ");
     }
 
     private static String afterlife(JsonNode run) {

@@ -20,6 +20,7 @@ import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * Asks whichever coordinator leads. Every request is safe to repeat and is answered within a moment, if only with "not
@@ -29,6 +30,7 @@ public final class Client {
     private static final String WAIT = "?wait=0.5";
     private static final Duration SHORTEST_TIMEOUT = Duration.ofMillis(1200);
     private static final Duration PAUSE = Duration.ofMillis(40);
+    private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Credentials credentials;
@@ -66,7 +68,16 @@ public final class Client {
     /** @param onAdmission is given the submission now and then, until it is in the ledger */
     public JsonNode run(PipelineRequest request, Consumer<JsonNode> onAdmission, Consumer<JsonNode> onProgress) {
         String admission = runPath(String.valueOf(request.key())) + "/admission";
-        JsonNode run = post("/v1/runs", request, () -> get(admission).ifPresent(onAdmission));
+        JsonNode run = post("/v1/runs", request, answer -> {
+            if (answer.has("queue_full")) {
+                onAdmission.accept(JsonNodeFactory.instance
+                        .objectNode()
+                        .put("state", "queued")
+                        .set("waiting_for", answer.path("error")));
+            } else if (!request.dryRun()) {
+                get(admission).ifPresent(onAdmission);
+            }
+        });
         while (!hasEnded(run)) {
             onProgress.accept(run);
             // By id, since another client may start the key again as soon as this run has failed.
@@ -79,7 +90,7 @@ public final class Client {
 
     /** Empty when there is no such thing. */
     public Optional<JsonNode> get(String path) {
-        return call(path, null, () -> {});
+        return call(path, null, _ -> {});
     }
 
     /** For an answer that can take long. Empty when there is no such thing. */
@@ -88,10 +99,10 @@ public final class Client {
     }
 
     public JsonNode post(String path, Object body) {
-        return post(path, body, () -> {});
+        return post(path, body, _ -> {});
     }
 
-    private JsonNode post(String path, Object body, Runnable meanwhile) {
+    private JsonNode post(String path, Object body, Consumer<JsonNode> meanwhile) {
         return call(withTicket(path), body, meanwhile)
                 .orElseThrow(
                         () -> new ReckonException(ReckonException.Kind.USAGE, path + " is unknown to this cluster"));
@@ -99,7 +110,7 @@ public final class Client {
 
     /** Empty when there is no such thing. */
     public Optional<JsonNode> tryPost(String path, Object body) {
-        return call(withTicket(path), body, () -> {});
+        return call(withTicket(path), body, _ -> {});
     }
 
     private static String withTicket(String path) {
@@ -108,7 +119,7 @@ public final class Client {
     }
 
     public static boolean hasEnded(JsonNode run) {
-        return List.of("published", "failed", "void", "missing")
+        return List.of("published", "failed", "void", "missing", "tried")
                 .contains(run.path("state").asString());
     }
 
@@ -120,7 +131,7 @@ public final class Client {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
-    private Optional<JsonNode> call(String path, @Nullable Object body, Runnable meanwhile) {
+    private Optional<JsonNode> call(String path, @Nullable Object body, Consumer<JsonNode> meanwhile) {
         Map<Address, String> troubles = new LinkedHashMap<>();
         String rejection = null;
         Duration timeout = SHORTEST_TIMEOUT;
@@ -132,7 +143,8 @@ public final class Client {
                 Endpoint.Response response = endpoint.call(path, body, timeout);
                 String error = response.body().path("error").asString("HTTP " + response.status());
                 wasAccepted |= response.status() != 401;
-                switch (response.status()) {
+                boolean isFull = response.body().has("queue_full");
+                switch (isFull ? 202 : response.status()) {
                     case 200 -> {
                         return Optional.of(response.body());
                     }
@@ -140,7 +152,8 @@ public final class Client {
                         return Optional.empty();
                     }
                     case 202 -> {
-                        meanwhile.run();
+                        meanwhile.accept(response.body());
+                        LockSupport.parkNanos(isFull ? PAUSE_FOR_ROOM.toNanos() : 0);
                         next = current;
                         giveUp = System.nanoTime() + patience.toNanos();
                     }
@@ -149,12 +162,22 @@ public final class Client {
                                 Address.parse(response.body().path("leader").asString()));
                         troubles.put(endpoint.address(), error);
                     }
-                    case 503 -> troubles.put(endpoint.address(), error);
+                    case 503 -> {
+                        if (response.body().has("needs_recovery")) {
+                            // That takes an operator, who is likely the one that waits for this answer.
+                            throw new ReckonException(ReckonException.Kind.TRANSIENT, error);
+                        }
+                        if (response.body().has("store_unavailable")) {
+                            // The leader has answered, so this is no lack of a majority.
+                            throw new ReckonException(ReckonException.Kind.DATA, error);
+                        }
+                        troubles.put(endpoint.address(), error);
+                    }
                     case 401 -> {
                         troubles.put(endpoint.address(), error);
                         rejection = error;
                     }
-                    case 400, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
+                    case 400, 403, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
                     case 409 -> throw new ReckonException(ReckonException.Kind.TRANSIENT, error);
                     default -> throw new ReckonException(ReckonException.Kind.DATA, error);
                 }

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import reckon.api.ApiJson;
 import reckon.net.Address;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * What `status` shows: each coordinator as it describes itself, and the rest as the leader does.
@@ -29,6 +29,7 @@ public record ClusterView(
         JsonNode namespaces,
         @Nullable JsonNode warehouse) {
     private static final Duration TIMEOUT = Duration.ofMillis(1500);
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     /** @param waitingFor what keeps it from taking part */
     public record Node(
@@ -46,7 +47,7 @@ public record ClusterView(
     public static ClusterView of(Client client) {
         Map<String, CompletableFuture<Node>> asked = new LinkedHashMap<>();
         client.endpoints().forEach(endpoint -> asked.put(endpoint.address().toString(), ask(endpoint)));
-        JsonNode status = ApiJson.MAPPER.createObjectNode();
+        JsonNode status = NODES.objectNode();
         String error = null;
         try {
             status = client.get("/v1/status").orElse(status);
@@ -91,10 +92,10 @@ public record ClusterView(
                 error == null,
                 status.path("error").asString(error),
                 nodes,
-                status.has("runs") ? status.get("runs") : ApiJson.MAPPER.createArrayNode(),
-                status.has("refusals") ? status.get("refusals") : ApiJson.MAPPER.createArrayNode(),
-                status.has("series") ? status.get("series") : ApiJson.MAPPER.createObjectNode(),
-                status.has("namespaces") ? status.get("namespaces") : ApiJson.MAPPER.createArrayNode(),
+                status.has("runs") ? status.get("runs") : NODES.arrayNode(),
+                status.has("refusals") ? status.get("refusals") : NODES.arrayNode(),
+                status.has("series") ? status.get("series") : NODES.objectNode(),
+                status.has("namespaces") ? status.get("namespaces") : NODES.arrayNode(),
                 status.get("warehouse"));
     }
 
@@ -121,7 +122,8 @@ public record ClusterView(
                         return new Node(address, "coordinator", address, null, null, false, false, null, false, null);
                     }
                 },
-                Thread::startVirtualThread);
+                // A virtual thread would start the JDK's pollers, for which the JVM waits 0.3 s at its exit.
+                task -> Thread.ofPlatform().daemon().start(task));
     }
 
     private static Node node(JsonNode json, String role, boolean alive) {

@@ -6,13 +6,14 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
-import reckon.api.ApiJson;
+import reckon.api.Hop;
 import reckon.api.Https;
 import reckon.net.Address;
 import reckon.net.Credentials;
@@ -40,6 +41,17 @@ public final class Endpoint {
         this.address = address;
         token = credentials.token();
         tls = Https.isNeeded(address) ? Https.client(credentials).getSocketFactory() : null;
+    }
+
+    /** Has the JDK look through the jars for handlers of URLs, while the caller reads its files. Nothing is connected. */
+    public static void prepare() {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                var _ = URI.create("http://localhost").toURL().openConnection(Proxy.NO_PROXY);
+            } catch (IOException _) {
+                // The first request meets it again.
+            }
+        });
     }
 
     public Address address() {
@@ -85,17 +97,17 @@ public final class Endpoint {
         connection.setConnectTimeout((int) timeout.toMillis());
         connection.setReadTimeout((int) timeout.toMillis());
         connection.setRequestProperty("Authorization", "Bearer " + token);
+        connection.setRequestProperty(Hop.HEADER, Hop.REDIRECTABLE.name());
         if (body != null) {
             connection.setDoOutput(true);
             connection.setRequestProperty("Content-Type", "application/json");
             try (OutputStream request = connection.getOutputStream()) {
-                request.write(ApiJson.MAPPER.writeValueAsBytes(body));
+                request.write(QuickJson.write(body).getBytes(StandardCharsets.UTF_8));
             }
         }
         int status = connection.getResponseCode();
         try (InputStream response = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-            return new Response(
-                    status, ApiJson.MAPPER.readTree(response == null ? new byte[0] : response.readAllBytes()));
+            return new Response(status, QuickJson.read(response == null ? new byte[0] : response.readAllBytes()));
         } catch (JacksonException e) {
             throw new IOException(address + " did not answer as a coordinator does", e);
         }

@@ -79,7 +79,7 @@ public final class LocalCluster {
 
     /** As stored, or else the usual one. */
     public Layout.Size size() {
-        return storedLayout().map(Layout::size).orElseGet(Layout.Size::forThisMachine);
+        return storedLayout().map(Layout::size).orElseGet(Layout.Size::inFewProcesses);
     }
 
     public Client client(Duration patience) {
@@ -204,6 +204,11 @@ public final class LocalCluster {
         } else {
             new LocalCoordinators(nodes("coordinator", layout.coordinators().size()), layout).initialize(credentials());
         }
+        store(layout);
+        startMissing(wrapper);
+    }
+
+    public void store(Layout layout) throws IOException {
         Path draft = Files.write(
                 folder.resolve("cluster.json.new"),
                 ApiJson.MAPPER.writeValueAsBytes(layout),
@@ -212,7 +217,6 @@ public final class LocalCluster {
                 TRUNCATE_EXISTING,
                 SYNC);
         Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
-        startMissing(wrapper);
     }
 
     private List<String> runningReleases() {
@@ -257,7 +261,9 @@ public final class LocalCluster {
 
     /** Optimizing the code of a few workers' coordinators takes more from the shared cores than it ever saves. */
     private String javaOptions(NodeProcess node) {
-        return node.role().equals("coordinator") && size().workers() <= FEW_WORKERS ? "-XX:TieredStopAtLevel=1" : "";
+        return node.role().equals("coordinator") && size().workers() <= FEW_WORKERS
+                ? "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m"
+                : "";
     }
 
     private static void stop(List<NodeProcess> nodes) {

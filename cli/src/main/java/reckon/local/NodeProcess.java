@@ -6,10 +6,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import reckon.plan.Installation;
 
 /** One node of a local cluster. Its process id and its log lie outside its own folder, which may be wiped. */
@@ -18,6 +20,8 @@ public record NodeProcess(Path cluster, String id, String role) {
 
     /** Job control gives the node its own process group, out of reach of the terminal's Ctrl-C and hang-up. */
     private static final String DETACH = "set -m; nohup \"$@\" >>\"$0\" 2>&1 </dev/null & echo $!";
+
+    private static final Duration LONGEST_LOAD = Duration.ofSeconds(10);
 
     public Path folder() {
         return cluster.resolve(FOLDER).resolve(id);
@@ -43,7 +47,21 @@ public record NodeProcess(Path cluster, String id, String role) {
     public Optional<ProcessHandle> process() {
         return lastPid()
                 .flatMap(ProcessHandle::of)
-                .filter(process -> process.info().commandLine().orElse("").contains(folder() + " "));
+                .filter(process -> commandLineOf(process).contains(folder() + " "));
+    }
+
+    /**
+     * A starting node goes through several programs, and has no command line while the system loads the next. One that
+     * has ended has no program either.
+     */
+    private static String commandLineOf(ProcessHandle process) {
+        long giveUp = System.nanoTime() + LONGEST_LOAD.toNanos();
+        ProcessHandle.Info info = process.info();
+        while (info.commandLine().isEmpty() && info.command().isPresent() && System.nanoTime() - giveUp < 0) {
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+            info = process.info();
+        }
+        return info.commandLine().orElse("");
     }
 
     /** Whether it runs, and was not started with these words, one after the other. */

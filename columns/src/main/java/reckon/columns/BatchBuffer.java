@@ -1,14 +1,16 @@
 package reckon.columns;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
+import reckon.columns.Vector.Longs;
 
 /** Collects batches and joins them, one column at a time, so that the rows are never held twice. */
 public final class BatchBuffer {
-    private final List<List<Piece>> columns = new ArrayList<>();
-    private final List<Integer> batchRows = new ArrayList<>();
+    private final List<Batch> batches = new ArrayList<>();
     private int rows;
     private long bytes;
 
@@ -16,20 +18,28 @@ public final class BatchBuffer {
         if (batch.rows() == 0) {
             return;
         }
-        for (int i = 0; i < batch.vectors().size(); i++) {
-            if (i == columns.size()) {
-                columns.add(new ArrayList<>());
+        Batch held = Deferred.toHold(batch);
+        if (held.vectors() instanceof Deferred) {
+            bytes += Math.max(Deferred.heldBytes(held), Deferred.madeBytes(held));
+        } else {
+            Vector[] vectors = new Vector[held.vectors().size()];
+            for (int i = 0; i < vectors.length; i++) {
+                vectors[i] = Vectors.trim(held.vector(i), held.rows());
+                bytes += Vectors.sizeInBytes(vectors[i], held.rows());
             }
-            Vector vector = Vectors.trim(batch.vector(i), batch.rows());
-            columns.get(i).add(new Piece(vector, batch.rows()));
-            bytes += Vectors.sizeInBytes(vector, batch.rows());
+            held = new Batch(held.rows(), Arrays.asList(vectors));
         }
-        batchRows.add(batch.rows());
+        batches.add(held);
         rows = Vectors.arrayLength((long) rows + batch.rows());
     }
 
     public int rows() {
         return rows;
+    }
+
+    /** The buffer must have rows. */
+    int columns() {
+        return batches.getFirst().vectors().size();
     }
 
     public long bytes() {
@@ -38,37 +48,102 @@ public final class BatchBuffer {
 
     /** Empties the buffer, which must have rows, into one batch. */
     public Batch take() {
-        int count = rows;
-        List<Vector> vectors = new ArrayList<>(columns.size());
-        drain(pieces -> vectors.add(Concatenation.of(pieces)));
-        return new Batch(count, vectors);
+        Vector[] vectors = new Vector[columns()];
+        for (int i = 0; i < vectors.length; i++) {
+            vectors[i] = column(i, Scratch.NONE);
+            drop(i);
+        }
+        Batch all = new Batch(rows, Arrays.asList(vectors));
+        clear();
+        return all;
     }
 
-    /** Empties the buffer, and lets go of each column once the reader has seen it. */
-    void drain(Consumer<List<Piece>> reader) {
-        for (List<Piece> pieces : columns) {
-            reader.accept(pieces);
-            pieces.clear();
+    /** All rows of one column. The buffer must have rows. */
+    public Vector column(int column, Scratch scratch) {
+        return Concatenation.of(pieces(column, scratch), scratch);
+    }
+
+    /** All rows as one batch, whose columns are joined when they are first read. It lasts while nothing is added or dropped. */
+    public Batch view(Scratch scratch) {
+        Vector[] made = new Vector[columns()];
+        return new Batch(rows, new AbstractList<>() {
+            @Override
+            public Vector get(int column) {
+                if (made[column] == null) {
+                    made[column] = column(column, scratch);
+                }
+                return made[column];
+            }
+
+            @Override
+            public int size() {
+                return made.length;
+            }
+        });
+    }
+
+    /** Lets go of a column, which cannot be read again. */
+    public void drop(int column) {
+        for (Batch batch : batches) {
+            if (batch.vectors() instanceof Deferred deferred) {
+                deferred.drop(column);
+            } else {
+                batch.vectors().set(column, Deferred.DROPPED);
+            }
         }
-        clear();
+    }
+
+    /** A column's rows in one piece if they are numbers, which go from each batch straight to their place. Else each batch's. */
+    private List<Piece> pieces(int column, Scratch scratch) {
+        if (batches.size() == 1) {
+            return List.of(new Piece(scratch.read(batches.getFirst(), column), rows));
+        }
+        long[] values = null;
+        boolean[] nulls = null;
+        int at = 0;
+        for (Batch batch : batches) {
+            try (Scratch brief = Scratch.open()) {
+                if (!(brief.read(batch, column) instanceof Longs piece)) {
+                    return apart(column);
+                }
+                values = values == null ? scratch.longs(rows) : values;
+                nulls = nulls == null && piece.nulls() != null ? new boolean[rows] : nulls;
+                copy(piece, batch.rows(), values, nulls, at);
+            }
+            at += batch.rows();
+        }
+        return List.of(new Piece(new Longs(values == null ? new long[0] : values, nulls), rows));
+    }
+
+    private static void copy(Longs piece, int count, long[] values, boolean @Nullable [] nulls, int at) {
+        System.arraycopy(piece.values(), 0, values, at, count);
+        if (piece.nulls() != null) {
+            System.arraycopy(piece.nulls(), 0, nulls, at, count);
+        }
+    }
+
+    /** Whether no batch is {@link Deferred}. */
+    boolean isMade() {
+        return batches.stream().noneMatch(batch -> batch.vectors() instanceof Deferred);
+    }
+
+    List<Piece> apart(int column) {
+        List<Piece> pieces = new ArrayList<>(batches.size());
+        for (Batch batch : batches) {
+            pieces.add(new Piece(Scratch.NONE.read(batch, column), batch.rows()));
+        }
+        return pieces;
     }
 
     /** Empties the buffer without a copy, into the batches that it was given. */
     public List<Batch> takeParts() {
-        List<Batch> parts = new ArrayList<>();
-        for (int partRows : batchRows) {
-            int part = parts.size();
-            parts.add(new Batch(
-                    partRows,
-                    columns.stream().map(pieces -> pieces.get(part).vector()).toList()));
-        }
+        List<Batch> parts = List.copyOf(batches);
         clear();
         return parts;
     }
 
-    private void clear() {
-        columns.clear();
-        batchRows.clear();
+    public void clear() {
+        batches.clear();
         rows = 0;
         bytes = 0;
     }

@@ -62,8 +62,8 @@ public final class Batches {
 
     /** The batch's columns, then more. */
     public static Batch extend(Batch batch, List<Vector> more) {
-        if (batch.vectors() instanceof Deferred deferred) {
-            return new Batch(batch.rows(), deferred.extend(new Batch(batch.rows(), more)));
+        if (batch.vectors() instanceof Deferred || more instanceof Deferred) {
+            return new Batch(batch.rows(), Deferred.beside(batch, new Batch(batch.rows(), more)));
         }
         List<Vector> vectors = new ArrayList<>(batch.vectors());
         vectors.addAll(more);

@@ -48,7 +48,7 @@ record BoundsTests(List<Column> layout) {
     }
 
     private Predicate<Batch> holdsAt(int bound, Comparison comparison, Expr.Compare sides) {
-        return new PredicateCompiler(layout)
+        return new PredicateCompiler(layout, false)
                 .compile(new Expr.Compare(comparison, sides.left(), sides.right()), true)
                 .<Predicate<Batch>>map(mask -> bounds -> mask.of(bounds)[bound] == 1)
                 .orElse(_ -> true);

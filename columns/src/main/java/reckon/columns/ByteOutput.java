@@ -4,8 +4,17 @@ import java.util.Arrays;
 
 /** A growing array of bytes. Numbers are written with their lowest bit first, in pages as in Parquet. */
 public sealed class ByteOutput permits PageOutput {
-    byte[] bytes = new byte[256];
+    byte[] bytes;
     int size;
+
+    public ByteOutput() {
+        this(new byte[256]);
+    }
+
+    /** It writes into this array until that is full. */
+    public ByteOutput(byte[] room) {
+        bytes = room;
+    }
 
     public final byte[] array() {
         return bytes;
@@ -101,6 +110,13 @@ public sealed class ByteOutput permits PageOutput {
         }
         Memory.putLong(target, at, pending);
         size = at + (pendingBits + 7) / 8;
+    }
+
+    /** Makes room at once for about so many more bytes, where growing step by step would copy them twice. */
+    public final void expect(long more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Vectors.arrayLength(size + more));
+        }
     }
 
     final void reserve(long more) {

@@ -29,6 +29,10 @@ final class Concatenation {
     }
 
     static Vector of(List<Piece> pieces) {
+        return of(pieces, Scratch.NONE);
+    }
+
+    static Vector of(List<Piece> pieces, Scratch scratch) {
         Vector first = pieces.getFirst().vector();
         if (pieces.size() == 1) {
             return first;
@@ -37,7 +41,7 @@ final class Concatenation {
         return switch (first) {
             case Longs _ -> all.longs();
             case Wides _ -> all.wides();
-            case Bytes _, Dictionary _ -> all.mergingPays() ? all.dictionary() : all.bytes();
+            case Bytes _, Dictionary _ -> all.mergingPays() ? all.dictionary(scratch) : all.bytes();
             case Lists _ -> all.lists();
             case Structs structs -> all.structs(structs.fields().size());
         };
@@ -97,9 +101,9 @@ final class Concatenation {
     }
 
     @SuppressWarnings("ReferenceEquality") // As in mergingPays.
-    private Dictionary dictionary() {
+    private Dictionary dictionary(Scratch scratch) {
         WordTable table = new WordTable();
-        int[] codes = new int[rows];
+        int[] codes = scratch.ints(rows);
         Bytes previous = null;
         int[] recoded = {};
         int at = 0;

@@ -3,10 +3,12 @@ package reckon.columns;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Vector.Dictionary;
+import reckon.columns.Vector.Longs;
+import reckon.columns.Vector.Wides;
 
 /**
  * The vectors of a batch, each made when it is first asked for: some rows of another vector, or of pages. A column that
@@ -17,26 +19,48 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
     /** Rows are held unmade while that keeps at most this many times the memory that making them would take. */
     private static final double MOST_KEPT = 1.25;
 
-    sealed interface Source permits Whole, PageRun.Encoded {
+    /** Stands for a column that its holder has let go of. */
+    static final Vector DROPPED = new Longs(new long[0], null);
+
+    sealed interface Source permits Whole, Narrowed, PageRun.Encoded {
         int rows();
 
-        /** About what {@link #all} takes. */
+        /** About what all of its rows take, once made. */
         long madeBytes();
 
-        Vector all();
-
-        Vector at(int[] ascending, int count);
+        /** @param positions null for all rows */
+        Vector at(int @Nullable [] positions, int count, Scratch scratch);
     }
 
-    record Whole(Vector all, int rows) implements Source {
-        @Override
-        public long madeBytes() {
-            return Vectors.sizeInBytes(all, rows);
+    /** @param isPadded whether a position may be negative, for NULL */
+    record Whole(Vector all, int rows, long madeBytes, boolean isPadded) implements Source {
+        Whole(Vector all, int rows) {
+            this(all, rows, Vectors.sizeInBytes(all, rows), false);
         }
 
         @Override
-        public Vector at(int[] ascending, int count) {
-            return Vectors.gather(all, ascending, count);
+        public Vector at(int @Nullable [] positions, int count, Scratch scratch) {
+            if (positions == null) {
+                return all;
+            }
+            if (isPadded) {
+                return all instanceof Longs longs
+                        ? Vectors.gatherOrNull(longs, positions, count, scratch.longs(count))
+                        : Vectors.gatherOrNull(all, positions, count);
+            }
+            if (all instanceof Longs longs) {
+                return new Longs(
+                        Vectors.gather(longs.values(), positions, count, scratch.longs(count)),
+                        Vectors.gather(longs.nulls(), positions, count));
+            }
+            if (all instanceof Dictionary coded) {
+                return new Dictionary(
+                        Vectors.gather(coded.codes(), positions, count, scratch.ints(count)),
+                        coded.words(),
+                        coded.size(),
+                        Vectors.gather(coded.nulls(), positions, count));
+            }
+            return Vectors.gather(all, positions, count);
         }
     }
 
@@ -45,27 +69,39 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
         final Source source;
         final int @Nullable [] positions;
         final int rows;
+        final Scratch scratch;
 
         @Nullable
         Vector made;
 
         /** @param positions null for all rows of the source */
-        Cell(Source source, int @Nullable [] positions, int rows) {
+        Cell(Source source, int @Nullable [] positions, int rows, Scratch scratch) {
             this.source = source;
             this.positions = positions;
             this.rows = rows;
+            this.scratch = scratch;
         }
     }
 
     private final Cell[] cells;
 
+    /** Whose view this is. */
+    private final Scratch scratch;
+
     private Deferred(Cell[] cells) {
-        this.cells = cells;
+        this(cells, Scratch.NONE);
     }
 
-    static Batch of(int rows, List<Source> sources) {
-        Cell[] cells = new Cell[sources.size()];
-        Arrays.setAll(cells, i -> new Cell(sources.get(i), null, rows));
+    private Deferred(Cell[] cells, Scratch scratch) {
+        this.cells = cells;
+        this.scratch = scratch;
+    }
+
+    static Batch of(int rows, Source[] sources) {
+        Cell[] cells = new Cell[sources.length];
+        for (int i = 0; i < cells.length; i++) {
+            cells[i] = new Cell(sources[i], null, rows, Scratch.NONE);
+        }
         return new Batch(rows, new Deferred(cells));
     }
 
@@ -74,26 +110,88 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
         if (count == batch.rows()) {
             return batch;
         }
-        Cell[] cells = cellsOf(batch).clone();
-        IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(4);
+        Cell[] before = cellsOf(batch);
+        Cell[] cells = new Cell[before.length];
         for (int i = 0; i < cells.length; i++) {
-            int[] earlier = cells[i].positions;
-            int[] positions = earlier == null
+            Cell cell = before[i];
+            int twin = firstWithPositions(before, cell.positions);
+            int[] positions = cell.positions == null
                     ? ascending
-                    : composed.computeIfAbsent(earlier, _ -> Vectors.gather(earlier, ascending, count));
-            cells[i] = new Cell(cells[i].source, positions, count);
+                    : twin < i
+                            ? cells[twin].positions
+                            : Vectors.gather(cell.positions, ascending, count, cell.scratch.ints(count));
+            cells[i] = new Cell(cell.source, positions, count, cell.scratch);
+        }
+        return new Batch(count, new Deferred(cells, Scratch.of(batch)));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The cells of one selection share the very same array.
+    private static int firstWithPositions(Cell[] cells, int @Nullable [] positions) {
+        int first = 0;
+        while (cells[first].positions != positions) {
+            first++;
+        }
+        return first;
+    }
+
+    /**
+     * Like {@link Batches#gather}, but it copies no numbers or codes yet. The positions must not change afterwards.
+     *
+     * @param isPadded whether a position may be negative, for a row of NULLs
+     */
+    public static Batch gather(Batch made, int[] positions, int count, boolean isPadded) {
+        Cell[] cells = new Cell[made.vectors().size()];
+        for (int i = 0; i < cells.length; i++) {
+            Whole source =
+                    new Whole(made.vector(i), made.rows(), Vectors.sizeInBytes(made.vector(i), made.rows()), isPadded);
+            // The size of values that vary in length is known only once they are copied: one long one may be taken many
+            // times.
+            cells[i] =
+                    source.all() instanceof Longs || source.all() instanceof Wides || source.all() instanceof Dictionary
+                            ? new Cell(source, positions, count, Scratch.NONE)
+                            : cellOf(source.at(positions, count, Scratch.NONE), count);
         }
         return new Batch(count, new Deferred(cells));
     }
 
     /** The same rows in the form in which to hold them. Reading the result leaves the argument as small as it is. */
     public static Batch toHold(Batch batch) {
-        if (!staysUnmade(batch)) {
-            return make(batch);
+        if (!(batch.vectors() instanceof Deferred deferred)) {
+            return batch;
         }
-        Cell[] cells = cellsOf(batch).clone();
-        Arrays.setAll(cells, i -> new Cell(cells[i].source, cells[i].positions, cells[i].rows));
-        return new Batch(batch.rows(), new Deferred(cells));
+        Cell[] cells = new Cell[deferred.cells.length];
+        for (int i = 0; i < cells.length; i++) {
+            Cell cell = deferred.cells[i];
+            cells[i] = cell.source instanceof Whole whole && !isWorthKeeping(whole, cell.rows)
+                    ? cellOf(Vectors.trim(deferred.get(i), cell.rows), cell.rows)
+                    : new Cell(cell.source, cell.positions, cell.rows, Scratch.NONE);
+        }
+        Batch held = new Batch(batch.rows(), new Deferred(cells));
+        return heldBytes(held) <= MOST_KEPT * madeBytes(held) ? held : make(held);
+    }
+
+    /**
+     * Like {@link #toHold}, for rows that are read several times after they have left the cache. Numbers and codes that lie in
+     * many short pages are copied together now, since each of those readers would wait for memory in every page.
+     */
+    public static Batch toReread(Batch batch) {
+        if (!(batch.vectors() instanceof Deferred deferred)) {
+            return batch;
+        }
+        Cell[] cells = deferred.cells.clone();
+        for (int i = 0; i < cells.length; i++) {
+            if (cells[i].positions == null
+                    && cells[i].source instanceof PageRun.Encoded encoded
+                    && encoded.hasScatteredNumbers()) {
+                cells[i] = new Cell(Narrowed.of(encoded), null, batch.rows(), Scratch.NONE);
+            }
+        }
+        return toHold(new Batch(batch.rows(), new Deferred(cells)));
+    }
+
+    /** A few rows would keep many others in memory, or a large dictionary. */
+    private static boolean isWorthKeeping(Whole source, int rows) {
+        return source.rows() <= 2L * rows && !Vectors.hasLargeDictionary(source.all(), source.rows());
     }
 
     /** The same rows with every vector made, so that they keep no others in memory. */
@@ -101,33 +199,27 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
         return batch.vectors() instanceof Deferred ? new Batch(batch.rows(), List.copyOf(batch.vectors())) : batch;
     }
 
-    /** Whether {@link #toHold} makes nothing. A few rows would keep many others in memory, or a large dictionary. */
-    public static boolean staysUnmade(Batch batch) {
-        if (!(batch.vectors() instanceof Deferred deferred)) {
-            return false;
-        }
-        for (Cell cell : deferred.cells) {
-            if (cell.source instanceof Whole(Vector all, int rows) && Vectors.hasLargeDictionary(all, rows)) {
-                return false;
-            }
-        }
-        return heldBytes(batch) <= MOST_KEPT * madeBytes(batch);
-    }
-
     /** The memory that the result of {@link #toHold} keeps, until it is read. */
     public static long heldBytes(Batch batch) {
-        IdentityHashMap<Object, Long> kept = new IdentityHashMap<>();
+        List<Object> counted = new ArrayList<>();
+        long bytes = 0;
         for (Cell cell : cellsOf(batch)) {
-            switch (cell.source) {
-                case Whole whole -> kept.put(whole, whole.madeBytes());
-                case PageRun.Encoded encoded ->
-                    kept.put(encoded.run(), encoded.run().sizeInBytes());
+            if (cell.source instanceof PageRun.Encoded encoded) {
+                bytes += isNew(encoded.run(), counted) ? encoded.run().sizeInBytes() : 0;
+            } else if (cell.source instanceof Narrowed narrowed) {
+                bytes += narrowed.sizeInBytes();
+            } else {
+                bytes += cell.source.madeBytes();
             }
-            if (cell.positions != null) {
-                kept.put(cell.positions, (long) Integer.BYTES * cell.positions.length);
+            if (cell.positions != null && isNew(cell.positions, counted)) {
+                bytes += (long) Integer.BYTES * cell.positions.length;
             }
         }
-        return kept.values().stream().mapToLong(Long::longValue).sum();
+        return bytes;
+    }
+
+    private static boolean isNew(Object kept, List<Object> counted) {
+        return !counted.contains(kept) && counted.add(kept);
     }
 
     /** About what {@link Batches#sizeInBytes} would say, which makes every vector. */
@@ -141,14 +233,42 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
 
     Deferred pick(int[] columns) {
         Cell[] picked = new Cell[columns.length];
-        Arrays.setAll(picked, i -> cells[columns[i]]);
-        return new Deferred(picked);
+        for (int i = 0; i < picked.length; i++) {
+            picked[i] = cells[columns[i]];
+        }
+        return new Deferred(picked, scratch);
     }
 
-    Deferred extend(Batch more) {
-        List<Cell> all = new ArrayList<>(Arrays.asList(cells));
-        all.addAll(Arrays.asList(cellsOf(more)));
-        return new Deferred(all.toArray(Cell[]::new));
+    /** The columns of both. */
+    static Deferred beside(Batch first, Batch second) {
+        Cell[] own = cellsOf(first);
+        Cell[] more = cellsOf(second);
+        Cell[] all = Arrays.copyOf(own, own.length + more.length);
+        System.arraycopy(more, 0, all, own.length, more.length);
+        return new Deferred(all);
+    }
+
+    static Batch view(Batch batch, Scratch scratch) {
+        Cell[] cells = cellsOf(batch);
+        Cell[] lent = new Cell[cells.length];
+        for (int i = 0; i < lent.length; i++) {
+            lent[i] = new Cell(cells[i].source, cells[i].positions, cells[i].rows, scratch);
+            lent[i].made = cells[i].made;
+        }
+        return new Batch(batch.rows(), new Deferred(lent, scratch));
+    }
+
+    Scratch scratch() {
+        return scratch;
+    }
+
+    void drop(int column) {
+        cells[column] = cellOf(DROPPED, 0);
+    }
+
+    Vector read(int column, Scratch scratch) {
+        Cell cell = cells[column];
+        return cell.made != null ? cell.made : cell.source.at(cell.positions, cell.rows, scratch);
     }
 
     private static Cell[] cellsOf(Batch batch) {
@@ -156,16 +276,20 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
             return deferred.cells;
         }
         Cell[] cells = new Cell[batch.vectors().size()];
-        Arrays.setAll(cells, i -> new Cell(new Whole(batch.vector(i), batch.rows()), null, batch.rows()));
+        for (int i = 0; i < cells.length; i++) {
+            cells[i] = cellOf(batch.vector(i), batch.rows());
+        }
         return cells;
+    }
+
+    private static Cell cellOf(Vector made, int rows) {
+        return new Cell(new Whole(made, rows), null, rows, Scratch.NONE);
     }
 
     @Override
     public Vector get(int column) {
         Cell cell = cells[column];
-        if (cell.made == null) {
-            cell.made = cell.positions == null ? cell.source.all() : cell.source.at(cell.positions, cell.rows);
-        }
+        cell.made = read(column, cell.scratch);
         return cell.made;
     }
 

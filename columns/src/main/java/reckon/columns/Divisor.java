@@ -9,6 +9,8 @@ package reckon.columns;
 public record Divisor(long value, int shift, long inverse) {
     static final Divisor ONE = new Divisor(1, 0, 1);
 
+    private static final int PROBED_VALUES = 16;
+
     /** The greatest that divides the distance of every value from the lowest. Most data shows it to be 1 at once. */
     public static Divisor common(long[] values, int from, int count, long lowest) {
         int at = from;
@@ -27,11 +29,16 @@ public record Divisor(long value, int shift, long inverse) {
         return candidate == 0 ? ONE : of(candidate);
     }
 
+    /** @param common zero for any */
+    static long greatestCommon(long common, long other) {
+        return other == 0 ? common : greatestCommon(other, Long.remainderUnsigned(common, other));
+    }
+
     public long divide(long multiple) {
         return (multiple >>> shift) * inverse;
     }
 
-    private static Divisor of(long value) {
+    static Divisor of(long value) {
         int shift = Long.numberOfTrailingZeros(value);
         long odd = value >>> shift;
         long inverse = odd;
@@ -42,17 +49,31 @@ public record Divisor(long value, int shift, long inverse) {
         return new Divisor(value, shift, inverse);
     }
 
+    /** The values after the first few are mostly multiples, which a loop without a branch shows soonest. */
     private int firstIndivisible(long[] values, int from, int end, long lowest) {
         long largestQuotient = Long.divideUnsigned(-1, value);
         for (int i = from; i < end; i++) {
-            if (Long.compareUnsigned(Long.rotateRight((values[i] - lowest) * inverse, shift), largestQuotient) > 0) {
+            if (excess(values[i] - lowest, largestQuotient) < 0) {
                 return i;
+            }
+            if (i == from + PROBED_VALUES && dividesAll(values, i, end, lowest, largestQuotient)) {
+                break;
             }
         }
         return end;
     }
 
-    private static long greatestCommon(long first, long second) {
-        return second == 0 ? first : greatestCommon(second, Long.remainderUnsigned(first, second));
+    private boolean dividesAll(long[] values, int from, int end, long lowest, long largestQuotient) {
+        long signs = 0;
+        for (int i = from; i < end; i++) {
+            signs |= excess(values[i] - lowest, largestQuotient);
+        }
+        return signs >= 0;
+    }
+
+    /** Negative unless the number is a multiple. */
+    private long excess(long number, long largestQuotient) {
+        long quotient = Long.rotateRight(number * inverse, shift);
+        return quotient | (largestQuotient - quotient);
     }
 }

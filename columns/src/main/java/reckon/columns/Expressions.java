@@ -7,13 +7,16 @@ import java.util.function.Function;
 import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
+import reckon.columns.Vector.Longs;
+import reckon.columns.Vector.Wides;
+import reckon.plan.Average;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 
 /**
- * Computes the values that need no DuckDB: {@link Operands}, {@link Arithmetic}, predicates, CASE and coalesce. Every
+ * Computes the values that need no DuckDB: {@link Operands}, {@link Arithmetic}, {@link Calendar}, {@link Texts}, predicates, CASE and coalesce. Every
  * branch is computed for every row. That cannot fail a run, since an {@link ArithmeticException} only asks for DuckDB.
  */
 public final class Expressions {
@@ -37,9 +40,12 @@ public final class Expressions {
                 .<Function<Batch, Vector>>map(operand -> operand::apply)
                 .or(() -> switch (value) {
                     case Expr.Literal _ -> Optional.empty();
+                    case Expr.Template _ -> Average.in(value).flatMap(average -> average(average, layout));
                     case Expr.Case choice ->
                         choice(choice.conditions(), Lists.join(choice.results(), List.of(choice.otherwise())), layout);
                     case Expr.Call call when isChoice(call) -> coalesce(call, layout);
+                    case Expr.Call call when Calendar.has(call) -> Calendar.of(call, layout);
+                    case Expr _ when value.type().equals(Type.VARCHAR) -> Texts.of(value, layout);
                     default -> value.type().equals(Type.BOOLEAN) ? truth(value, layout) : Arithmetic.of(value, layout);
                 });
     }
@@ -49,11 +55,54 @@ public final class Expressions {
                 || (value instanceof Expr.Call call && call.function().equals("coalesce"));
     }
 
+    /** The value of an expression that reads no column, as one row. Empty if only DuckDB can tell it. */
+    public static Optional<Vector> constant(Expr value) {
+        try {
+            return value.reads().isEmpty()
+                    ? compile(value, List.of()).map(values -> values.apply(ONE_ROW))
+                    : Optional.empty();
+        } catch (ArithmeticException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<Function<Batch, Vector>> average(Average average, List<Column> layout) {
+        return compile(average.sum(), layout)
+                .filter(_ -> Averages.supports(average.of())
+                        && Vectors.isWide(average.sum().type())
+                        && average.count().type().equals(Type.BIGINT))
+                .flatMap(sums -> compile(average.count(), layout)
+                        .map(counts -> batch -> Averages.of(
+                                average.of(),
+                                (Wides) sums.apply(batch),
+                                ((Longs) counts.apply(batch)).values(),
+                                batch.rows())));
+    }
+
     private static Optional<Function<Batch, Vector>> truth(Expr predicate, List<Column> layout) {
-        return choice(
-                List.of(predicate, new Expr.Not(predicate)),
-                List.of(Expr.Literal.TRUE, Expr.Literal.FALSE, new Expr.Literal(Type.BOOLEAN, null)),
-                layout);
+        PredicateCompiler compiler = new PredicateCompiler(layout, true);
+        return compiler.compile(predicate, true)
+                .flatMap(holds -> compiler.compile(predicate, false)
+                        .map(fails -> batch -> truth(
+                                holds.of(batch),
+                                fails.of(batch),
+                                Scratch.of(batch).longs(batch.rows()),
+                                batch.rows())));
+    }
+
+    private static Vector truth(byte[] holds, byte[] fails, long[] values, int rows) {
+        int known = 1;
+        for (int row = 0; row < rows; row++) {
+            values[row] = holds[row];
+        }
+        for (int row = 0; row < rows; row++) {
+            known &= holds[row] | fails[row];
+        }
+        boolean[] nulls = known == 1 ? null : new boolean[rows];
+        for (int row = 0; nulls != null && row < rows; row++) {
+            nulls[row] = (holds[row] | fails[row]) == 0;
+        }
+        return new Longs(values, nulls);
     }
 
     private static Optional<Function<Batch, Vector>> coalesce(Expr.Call call, List<Column> layout) {
@@ -78,7 +127,7 @@ public final class Expressions {
     private static Optional<Function<Batch, Vector>> choice(
             List<Expr> conditions, List<Expr> results, List<Column> layout) {
         List<Mask> tests = conditions.stream()
-                .flatMap(condition -> new PredicateCompiler(layout).compile(condition, true).stream())
+                .flatMap(condition -> new PredicateCompiler(layout, true).compile(condition, true).stream())
                 .toList();
         return branches(results, layout)
                 .filter(_ -> tests.size() == conditions.size())

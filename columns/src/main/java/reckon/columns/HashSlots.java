@@ -89,6 +89,54 @@ public final class HashSlots {
         return findFrom((int) hash, (int) hash >>> shift);
     }
 
+    /**
+     * For each hash, the number in the slot that {@link #find} would give. It tries the first slot of all, then the second of those
+     * that met another tag, and so on. So no branch is guessed wrong, and no read of memory waits for another.
+     */
+    public void findAll(long[] hashes, int count, int[] numbers) {
+        try (Scratch scratch = Scratch.open()) {
+            int[] open = scratch.ints(count);
+            int left = tryFirst(hashes, count, numbers, open);
+            for (int distance = 1; left > 0; distance++) {
+                left = tryNext(hashes, distance, numbers, open, left);
+            }
+        }
+    }
+
+    private int tryFirst(long[] hashes, int count, int[] numbers, int[] open) {
+        long[] table = slots;
+        for (int row = 0; row < count; row++) {
+            int tag = (int) hashes[row];
+            numbers[row] = numberIfTagged(table[tag >>> shift], tag);
+        }
+        int left = 0;
+        for (int row = 0; row < count; row++) {
+            open[left] = row;
+            left += (numbers[row] + 1) >>> 31;
+        }
+        return left;
+    }
+
+    private int tryNext(long[] hashes, int distance, int[] numbers, int[] open, int count) {
+        long[] table = slots;
+        int left = 0;
+        for (int i = 0; i < count; i++) {
+            int row = open[i];
+            int tag = (int) hashes[row];
+            int number = numberIfTagged(table[((tag >>> shift) + distance) & (table.length - 1)], tag);
+            numbers[row] = number;
+            open[left] = row;
+            left += (number + 1) >>> 31;
+        }
+        return left;
+    }
+
+    /** Below {@link #FREE} for a slot with another tag. */
+    private static int numberIfTagged(long slot, int tag) {
+        int other = (int) (-((slot >>> 32) ^ Integer.toUnsignedLong(tag)) >> 63);
+        return (((int) slot ^ other) - other) - 1;
+    }
+
     public int findAfter(long hash, int slot) {
         return findFrom((int) hash, (slot + 1) & (slots.length - 1));
     }

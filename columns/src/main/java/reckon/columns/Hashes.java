@@ -1,7 +1,6 @@
 package reckon.columns;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
 import reckon.columns.Vector.Lists;
@@ -22,29 +21,71 @@ public final class Hashes {
     private Hashes() {}
 
     public static long[] ofRows(Batch canonical) {
-        long[] hashes = new long[canonical.rows()];
-        Arrays.fill(hashes, SEED);
+        return ofRows(canonical, Scratch.NONE);
+    }
+
+    public static long[] ofRows(Batch canonical, Scratch scratch) {
+        int rows = canonical.rows();
+        long[] hashes = begin(rows, scratch);
         for (Vector vector : canonical.vectors()) {
-            if (vector instanceof Dictionary coded && coded.size() <= hashes.length && coded.nulls() == null) {
-                foldWords(hashes, ofStrings(coded.words(), coded.size()), coded.codes());
-            } else {
-                fold(hashes, summaries(vector, hashes.length), vector.nulls());
+            fold(hashes, rows, vector);
+        }
+        finish(hashes, rows);
+        return hashes;
+    }
+
+    /** The lower half of each hash. */
+    public static int[] tagsOf(Batch canonical) {
+        int[] tags = new int[canonical.rows()];
+        try (Scratch scratch = Scratch.open()) {
+            long[] hashes = ofRows(canonical, scratch);
+            for (int row = 0; row < tags.length; row++) {
+                tags[row] = (int) hashes[row];
             }
         }
-        finish(hashes);
+        return tags;
+    }
+
+    /** For a caller that has one column at a time: it folds each in, and then takes the digest. */
+    static long[] begin(int rows, Scratch scratch) {
+        long[] hashes = scratch.longs(rows);
+        Arrays.fill(hashes, 0, rows, SEED);
         return hashes;
+    }
+
+    static void fold(long[] hashes, int rows, Vector canonical) {
+        if (canonical instanceof Dictionary coded && coded.size() <= rows && coded.nulls() == null) {
+            foldWords(hashes, rows, ofStrings(coded.words(), coded.size(), Scratch.NONE), coded.codes());
+            return;
+        }
+        try (Scratch scratch = Scratch.open()) {
+            long[] values = summaries(canonical, rows, scratch);
+            boolean[] nulls = canonical.nulls();
+            fold(hashes, rows, nulls == null ? values : withNulls(values, nulls, rows, scratch.longs(rows)));
+        }
     }
 
     /** A column that hashes as this one does, and at less cost if it is hashed more than once. */
     public static Vector summary(Vector canonical, int rows) {
-        return new Longs(summaries(canonical, rows), canonical.nulls());
+        return new Longs(summaries(canonical, rows, Scratch.NONE), canonical.nulls());
     }
 
     /** The sum of the rows' hashes, which does not depend on their order or on how they are cut into batches. */
     public static long digest(Batch canonical) {
+        try (Scratch scratch = Scratch.open()) {
+            long[] hashes = begin(canonical.rows(), scratch);
+            for (Vector vector : canonical.vectors()) {
+                fold(hashes, canonical.rows(), vector);
+            }
+            return digest(hashes, canonical.rows());
+        }
+    }
+
+    static long digest(long[] folded, int rows) {
+        finish(folded, rows);
         long sum = 0;
-        for (long hash : ofRows(canonical)) {
-            sum += hash;
+        for (int i = 0; i < rows; i++) {
+            sum += folded[i];
         }
         return sum;
     }
@@ -73,39 +114,44 @@ public final class Hashes {
         return (Long.rotateLeft(hash, 29) + value) * MULTIPLIER;
     }
 
-    private static void fold(long[] hashes, long[] values, boolean @Nullable [] nulls) {
-        if (nulls == null) {
-            for (int i = 0; i < hashes.length; i++) {
-                hashes[i] = step(hashes[i], values[i]);
-            }
-        } else {
-            for (int i = 0; i < hashes.length; i++) {
-                hashes[i] = step(hashes[i], nulls[i] ? NULL : values[i]);
-            }
+    private static void fold(long[] hashes, int rows, long[] values) {
+        for (int i = 0; i < rows; i++) {
+            hashes[i] = step(hashes[i], values[i]);
         }
     }
 
-    private static void foldWords(long[] hashes, long[] words, int[] codes) {
-        for (int i = 0; i < hashes.length; i++) {
+    /** Without a branch, which the NULLs would defeat. */
+    private static long[] withNulls(long[] values, boolean[] nulls, int rows, long[] result) {
+        for (int i = 0; i < rows; i++) {
+            result[i] = values[i] ^ ((values[i] ^ NULL) & -Vectors.bit(nulls[i]));
+        }
+        return result;
+    }
+
+    private static void foldWords(long[] hashes, int rows, long[] words, int[] codes) {
+        for (int i = 0; i < rows; i++) {
             hashes[i] = step(hashes[i], words[codes[i]]);
         }
     }
 
-    private static void finish(long[] hashes) {
-        for (int i = 0; i < hashes.length; i++) {
+    private static void finish(long[] hashes, int rows) {
+        for (int i = 0; i < rows; i++) {
             hashes[i] = mix(hashes[i]);
         }
     }
 
     /** One number for each value; those of NULLs mean nothing. */
-    private static long[] summaries(Vector vector, int rows) {
+    private static long[] summaries(Vector vector, int rows, Scratch scratch) {
         return switch (vector) {
             case Longs v -> v.values();
             case Wides v -> ofWides(v, rows);
-            case Bytes v -> ofStrings(v, rows);
-            case Dictionary v -> v.size() <= rows ? ofWords(v, rows) : ofStrings(Vectors.plain(v, rows), rows);
+            case Bytes v -> ofStrings(v, rows, scratch);
+            case Dictionary v ->
+                v.size() <= rows
+                        ? Vectors.gather(ofStrings(v.words(), v.size(), scratch), v.codes(), rows, scratch.longs(rows))
+                        : ofStrings(Vectors.plain(v, rows), rows, scratch);
             case Lists v -> ofLists(v, rows);
-            case Structs v -> ofRows(new Batch(rows, v.fields()));
+            case Structs v -> ofRows(new Batch(rows, v.fields()), scratch);
         };
     }
 
@@ -117,19 +163,14 @@ public final class Hashes {
         return hashes;
     }
 
-    private static long[] ofStrings(Bytes vector, int rows) {
+    private static long[] ofStrings(Bytes vector, int rows, Scratch scratch) {
         byte[] data = vector.data();
         int[] offsets = vector.offsets();
-        long[] hashes = new long[rows];
+        long[] hashes = scratch.longs(rows);
         for (int i = 0; i < rows; i++) {
             hashes[i] = ofBytes(data, offsets[i], offsets[i + 1]);
         }
         return hashes;
-    }
-
-    private static long[] ofWords(Dictionary vector, int rows) {
-        Longs words = new Longs(ofStrings(vector.words(), vector.size()), null);
-        return ((Longs) Vectors.gather(words, vector.codes(), rows)).values();
     }
 
     private static long[] ofLists(Lists vector, int rows) {

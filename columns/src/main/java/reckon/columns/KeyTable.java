@@ -29,18 +29,19 @@ public final class KeyTable {
 
     /** For each row, the first row of the table that has its key, or {@link #NONE}. */
     public int[] find(Batch canonicalKeys) {
-        long[] hashes = Hashes.ofRows(canonicalKeys);
-        int[] found = new int[hashes.length];
-        for (int from = 0; from < found.length; from += HashSlots.PREFETCHED_ROWS) {
-            findByTag(hashes, from, Math.min(found.length, from + HashSlots.PREFETCHED_ROWS), found);
-        }
-        // Checking a column at a time lets the reads of many rows overlap. A wrong row is rare, and is sought again.
-        for (int column = 0; column < keys.size(); column++) {
-            Vector probe = canonicalKeys.vector(column);
-            for (int row = firstWrong(column, probe, found, 0);
-                    row < found.length;
-                    row = firstWrong(column, probe, found, row + 1)) {
-                found[row] = slots.get(slotOf(hashes[row], canonicalKeys.vectors(), row));
+        int[] found = new int[canonicalKeys.rows()];
+        try (Scratch scratch = Scratch.open()) {
+            long[] hashes = Hashes.ofRows(canonicalKeys, scratch);
+            slots.findAll(hashes, found.length, found);
+            // Checking a column at a time lets the reads of many rows overlap. A wrong row is rare, and is sought
+            // again.
+            for (int column = 0; column < keys.size(); column++) {
+                Vector probe = canonicalKeys.vector(column);
+                for (int row = firstWrong(column, probe, found, 0);
+                        row < found.length;
+                        row = firstWrong(column, probe, found, row + 1)) {
+                    found[row] = slots.get(slotOf(hashes[row], canonicalKeys.vectors(), row));
+                }
             }
         }
         return found;
@@ -70,13 +71,6 @@ public final class KeyTable {
         }
     }
 
-    private void findByTag(long[] hashes, int from, int to, int[] found) {
-        slots.prefetch(hashes, from, to);
-        for (int row = from; row < to; row++) {
-            found[row] = slots.get(slots.find(hashes[row]));
-        }
-    }
-
     private int slotOf(long hash, List<Vector> probe, int row) {
         int slot = slots.find(hash);
         while (slots.get(slot) != NONE && Values.compareRows(keys, slots.get(slot), probe, row) != 0) {
@@ -87,8 +81,8 @@ public final class KeyTable {
 
     private int firstWrong(int column, Vector probe, int[] found, int from) {
         Vector held = keys.get(column);
-        if (held instanceof Longs a && probe instanceof Longs b && a.nulls() == null) {
-            return firstWrong(a.values(), b, found, from);
+        if (held instanceof Longs a && probe instanceof Longs b && a.nulls() == null && b.nulls() == null) {
+            return firstWrong(a.values(), b.values(), found, from);
         }
         int row = from;
         while (row < found.length && (found[row] == NONE || Values.compare(held, found[row], probe, row) == 0)) {
@@ -97,12 +91,14 @@ public final class KeyTable {
         return row;
     }
 
-    private static int firstWrong(long[] held, Longs probe, int[] found, int from) {
-        int row = from;
-        while (row < found.length
-                && (found[row] == NONE || (held[found[row]] == probe.values()[row] && !probe.isNull(row)))) {
-            row++;
+    /** Whether a row has a match cannot be predicted, and is left out of the branch. */
+    private static int firstWrong(long[] held, long[] probe, int[] found, int from) {
+        for (int row = from; held.length > 0 && row < found.length; row++) {
+            int present = ~found[row] >> 31;
+            if (((held[found[row] & present] ^ probe[row]) & present) != 0) {
+                return row;
+            }
         }
-        return row;
+        return found.length;
     }
 }

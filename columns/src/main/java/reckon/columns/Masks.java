@@ -1,13 +1,17 @@
 package reckon.columns;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Longs;
 import reckon.plan.Expr.Comparison;
 
 /** The loops behind a {@link Mask}. Those that compare take {@link Canonical} vectors, and order NULL last. */
 final class Masks {
+    private static final long LEAST_ROWS_PER_WORD = 8;
+
     private Masks() {}
 
     static byte[] constant(int rows, boolean holds) {
@@ -49,8 +53,9 @@ final class Masks {
     /** Gives the vector's NULL rows one outcome. */
     static byte[] atNulls(Vector vector, boolean holds, byte[] mask) {
         boolean[] nulls = vector.nulls();
+        int outcome = bit(holds);
         for (int i = 0; nulls != null && i < mask.length; i++) {
-            mask[i] = nulls[i] ? bit(holds) : mask[i];
+            mask[i] = (byte) (mask[i] ^ ((mask[i] ^ outcome) & Vectors.bit(nulls[i])));
         }
         return mask;
     }
@@ -87,11 +92,58 @@ final class Masks {
                 && secondNulls == null) {
             return compare(outcomes, first, second, rows);
         }
+        if (leftStep == 1
+                && left instanceof Vector.Wides first
+                && right instanceof Vector.Wides second
+                && first.nulls() == null
+                && second.nulls() == null) {
+            return compareWides(outcomes, first, second, rightStep, rows);
+        }
+        if (leftStep == 1
+                && rightStep == 1
+                && left instanceof Vector.Dictionary one
+                && right instanceof Vector.Dictionary other
+                && LEAST_ROWS_PER_WORD * ((long) one.size() + other.size()) <= rows) {
+            return compareWords(outcomes, one, other, rows);
+        }
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
             mask[i] = outcome(outcomes, Integer.signum(Values.compare(left, i * leftStep, right, i * rightStep)));
         }
         return mask;
+    }
+
+    private static byte[] compareWides(int outcomes, Vector.Wides left, Vector.Wides right, int step, int rows) {
+        byte[] mask = new byte[rows];
+        for (int i = 0; i < rows; i++) {
+            mask[i] = left.high()[i] == right.high()[i * step]
+                    ? outcome(outcomes, left.low()[i] ^ Long.MIN_VALUE, right.low()[i * step] ^ Long.MIN_VALUE)
+                    : outcome(outcomes, left.high()[i], right.high()[i * step]);
+        }
+        return mask;
+    }
+
+    /** By their ranks among the words of both sides. */
+    private static byte[] compareWords(int outcomes, Vector.Dictionary left, Vector.Dictionary right, int rows) {
+        Vector words = Concatenation.of(List.of(
+                new Concatenation.Piece(left.words(), left.size()),
+                new Concatenation.Piece(right.words(), right.size())));
+        long[] ranks = new long[left.size() + right.size()];
+        Comparator<Integer> order = (one, other) -> Values.compare(words, one, words, other);
+        List<Integer> sorted =
+                IntStream.range(0, ranks.length).boxed().sorted(order).toList();
+        for (int i = 1; i < ranks.length; i++) {
+            ranks[sorted.get(i)] = order.compare(sorted.get(i - 1), sorted.get(i)) == 0 ? ranks[sorted.get(i - 1)] : i;
+        }
+        return compare(outcomes, ranksOf(left, ranks, 0, rows), ranksOf(right, ranks, left.size(), rows), rows);
+    }
+
+    private static long[] ranksOf(Vector.Dictionary column, long[] ofWords, int first, int rows) {
+        long[] ranks = new long[rows];
+        for (int i = 0; i < rows; i++) {
+            ranks[i] = column.isNull(i) ? ofWords.length : ofWords[first + column.codes()[i]];
+        }
+        return ranks;
     }
 
     /** Takes no notice of NULLs. */

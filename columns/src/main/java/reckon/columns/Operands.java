@@ -2,7 +2,7 @@ package reckon.columns;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.ObjIntConsumer;
 import reckon.columns.Vector.Longs;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -48,7 +48,7 @@ final class Operands {
         }
         if (widensToDecimal(from, to)) {
             long factor = Math.powExact(10L, to.scale() - from.scale());
-            return converting(input, values -> scale(values, factor));
+            return converting(input, (values, rows) -> scale(values, rows, factor));
         }
         return Optional.empty();
     }
@@ -74,34 +74,34 @@ final class Operands {
     }
 
     /** @param convert works in place on a copy, and leaves zero as zero for the NULLs */
-    private static Optional<Operand> converting(Operand input, UnaryOperator<long[]> convert) {
+    private static Optional<Operand> converting(Operand input, ObjIntConsumer<long[]> convert) {
         return Optional.of(batch -> {
-            Longs copy = (Longs) Vectors.slice(input.apply(batch), 0, batch.rows());
-            return new Longs(convert.apply(copy.values()), copy.nulls());
+            Longs values = (Longs) input.apply(batch);
+            long[] copy = Scratch.of(batch).longs(batch.rows());
+            System.arraycopy(values.values(), 0, copy, 0, batch.rows());
+            convert.accept(copy, batch.rows());
+            return new Longs(copy, values.nulls());
         });
     }
 
-    private static long[] toDates(long[] values) {
-        for (int i = 0; i < values.length; i++) {
+    private static void toDates(long[] values, int rows) {
+        for (int i = 0; i < rows; i++) {
             long micros = values[i];
             boolean infinite = Math.abs(micros) == Long.MAX_VALUE;
             values[i] =
                     infinite ? (long) Long.signum(micros) * Integer.MAX_VALUE : Math.floorDiv(micros, MICROS_PER_DAY);
         }
-        return values;
     }
 
-    private static long[] toDoubles(long[] values) {
-        for (int i = 0; i < values.length; i++) {
+    private static void toDoubles(long[] values, int rows) {
+        for (int i = 0; i < rows; i++) {
             values[i] = Double.doubleToRawLongBits((double) values[i]);
         }
-        return values;
     }
 
-    private static long[] scale(long[] values, long factor) {
-        for (int i = 0; i < values.length; i++) {
+    private static void scale(long[] values, int rows, long factor) {
+        for (int i = 0; i < rows; i++) {
             values[i] *= factor;
         }
-        return values;
     }
 }

@@ -1,14 +1,26 @@
 package reckon.columns;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the numbers, flags and letters that {@link PageOutput} writes. */
 sealed class PageInput permits PageReader {
+    /** For more than one in so many rows, it is quicker to unpack all. */
+    private static final int SPARSE_ROWS = 8;
+
     final byte[] page;
     int at;
 
-    /** The rows {@code positions[from]} to {@code positions[to - 1]}, counted so that the page begins with {@code firstRow}. */
-    record Chosen(int[] positions, int from, int to, int firstRow) {}
+    /**
+     * The rows {@code positions[from]} to {@code positions[to - 1]}, counted so that the page begins with {@code firstRow}.
+     *
+     * @param positions null for all of the page's rows
+     */
+    record Chosen(int @Nullable [] positions, int from, int to, int firstRow) {
+        int rowAt(int place) {
+            return (positions == null ? place : positions[place]) - firstRow;
+        }
+    }
 
     PageInput(byte[] page, int at) {
         this.at = at;
@@ -42,11 +54,13 @@ sealed class PageInput permits PageReader {
     }
 
     final int[] readInts(int count, int leadingZeros) {
-        long[] numbers = new long[count];
-        readNumbers(numbers, 0, count);
         int[] ints = new int[leadingZeros + count];
-        for (int i = 0; i < count; i++) {
-            ints[leadingZeros + i] = (int) numbers[i];
+        try (Scratch scratch = Scratch.open()) {
+            long[] numbers = scratch.longs(count);
+            readNumbers(numbers, 0, count);
+            for (int i = 0; i < count; i++) {
+                ints[leadingZeros + i] = (int) numbers[i];
+            }
         }
         return ints;
     }
@@ -55,34 +69,57 @@ sealed class PageInput permits PageReader {
         int bits = readCount();
         if (bits == Pages.RUNS) {
             readRuns(values, first);
+        } else if (bits == Pages.DIFFERENCES) {
+            readDifferences(values, first, count);
         } else if (bits == 0) {
             Arrays.fill(values, first, first + count, readSigned());
+        } else if (count >= Lanes.LEAST_COUNT) {
+            long base = readSigned();
+            long divisor = readUnsigned();
+            Lanes.unpack(page, at, count, base, divisor, bits, values, first);
+            at += (int) Lanes.sizeInBytes(count, bits);
         } else {
             unpack(values, first, first + count, readSigned(), readUnsigned(), bits);
         }
     }
 
     final void readChosenNumbers(int count, Chosen chosen, long[] values) {
-        if (page[at] == Pages.RUNS) {
-            long[] all = new long[count];
-            readNumbers(all, 0, count);
-            for (int i = chosen.from(); i < chosen.to(); i++) {
-                values[i] = all[chosen.positions()[i] - chosen.firstRow()];
-            }
-            return;
-        }
-        int bits = readCount();
-        long base = readSigned();
-        if (bits == 0) {
-            Arrays.fill(values, chosen.from(), chosen.to(), base);
-            return;
-        }
-        long divisor = readUnsigned();
-        byte[] source = page;
         int[] positions = chosen.positions();
+        boolean inLanes = count >= Lanes.LEAST_COUNT;
+        if (positions == null) {
+            readNumbers(values, chosen.from(), count);
+        } else if (page[at] == 0) {
+            readNumbers(values, chosen.from(), chosen.to() - chosen.from());
+        } else if (page[at] > Long.SIZE || (inLanes && chosen.to() - chosen.from() > count / SPARSE_ROWS)) {
+            try (Scratch scratch = Scratch.open()) {
+                long[] all = scratch.longs(count);
+                readNumbers(all, 0, count);
+                pick(all, positions, chosen.from(), chosen.to(), chosen.firstRow(), values);
+            }
+        } else {
+            int bits = readCount();
+            long base = readSigned();
+            long divisor = readUnsigned();
+            if (inLanes) {
+                Lanes.unpackFew(page, at, count, base, divisor, bits, chosen, values);
+            } else {
+                long firstBit = at * 8L - (long) chosen.firstRow() * bits;
+                unpackChosen(positions, chosen.from(), chosen.to(), firstBit, values, base, divisor, bits);
+            }
+        }
+    }
+
+    private static void pick(long[] all, int[] positions, int from, int to, int firstRow, long[] values) {
+        for (int i = from; i < to; i++) {
+            values[i] = all[positions[i] - firstRow];
+        }
+    }
+
+    private void unpackChosen(
+            int[] positions, int from, int to, long firstBit, long[] values, long base, long divisor, int bits) {
+        byte[] source = page;
         long mask = -1L >>> (Long.SIZE - bits);
-        long firstBit = at * 8L - (long) chosen.firstRow() * bits;
-        for (int i = chosen.from(), to = chosen.to(); i < to; i++) {
+        for (int i = from; i < to; i++) {
             values[i] = base + divisor * (bitsAt(source, firstBit + (long) positions[i] * bits) & mask);
         }
     }
@@ -93,9 +130,21 @@ sealed class PageInput permits PageReader {
         if (bits == Pages.RUNS) {
             skipNumbers((int) baseOrRuns);
             skipNumbers((int) baseOrRuns);
+        } else if (bits == Pages.DIFFERENCES) {
+            skipNumbers(count - 1);
         } else if (bits > 0) {
             readUnsigned();
-            at += (int) (((long) bits * count + 7) >>> 3);
+            at += (int) (count >= Lanes.LEAST_COUNT ? Lanes.sizeInBytes(count, bits) : ((long) bits * count + 7) >>> 3);
+        }
+    }
+
+    private void readDifferences(long[] values, int first, int count) {
+        long value = readSigned();
+        values[first] = value;
+        readNumbers(values, first + 1, count - 1);
+        for (int i = first + 1; i < first + count; i++) {
+            value += values[i];
+            values[i] = value;
         }
     }
 
@@ -134,6 +183,13 @@ sealed class PageInput permits PageReader {
         if (i % 2 == 1 && i < end) {
             target[to] = source[alphabet + (source[halves + i++ / 2] & 15)];
         }
+        for (int form = 0; letters == Pages.MAX_ALPHABET && form < Hexadecimal.BOTH.size(); form++) {
+            if (i < end && Hexadecimal.BOTH.get(form).standsAt(source, alphabet)) {
+                int whole = (end - i) & -Long.BYTES;
+                Hexadecimal.BOTH.get(form).unpack(source, halves + i / 2, whole, target, to + i - from);
+                i += whole;
+            }
+        }
         for (; i + 1 < end; i += 2) {
             int pair = source[halves + (i >>> 1)];
             target[to + i - from] = source[alphabet + (pair >> 4 & 15)];
@@ -145,7 +201,7 @@ sealed class PageInput permits PageReader {
         }
     }
 
-    private long readSigned() {
+    final long readSigned() {
         long folded = readUnsigned();
         return folded >>> 1 ^ -(folded & 1);
     }
@@ -154,7 +210,7 @@ sealed class PageInput permits PageReader {
         return Math.toIntExact(readUnsigned());
     }
 
-    private long readUnsigned() {
+    final long readUnsigned() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte part = page[at++];

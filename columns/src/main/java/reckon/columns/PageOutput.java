@@ -8,30 +8,59 @@ final class PageOutput extends ByteOutput {
     /** Runs of this length cost less than a bit a value, and little time. */
     private static final int LEAST_MEAN_RUN = 24;
 
+    private static final int LEAST_RISING = 4096;
+
+    /** Differences must be so many bits narrower than the numbers, since none of those can then be read alone. */
+    private static final int LEAST_SAVED_BITS = 6;
+
     private final byte[] letterCodes = new byte[256];
     private final byte[] alphabet = new byte[Pages.MAX_ALPHABET];
     private int letters;
     private long[] runValues = {};
     private long[] runLengths = {};
 
-    /** All that was written, with room for a reader to load eight bytes from the last one. It then starts anew. */
-    byte[] take() {
-        reserve(Long.BYTES);
-        Memory.putLong(bytes, size, 0);
-        byte[] page = Arrays.copyOf(bytes, size + Long.BYTES - 1);
-        size = 0;
-        return page;
+    PageOutput(byte[] room) {
+        super(room);
+    }
+
+    /** Removes what was written from there on. */
+    byte[] takeFrom(int start) {
+        byte[] taken = Arrays.copyOfRange(bytes, start, size);
+        size = start;
+        return taken;
     }
 
     /** Most text shows within a few dozen bytes that its alphabet is too large. The last page's is tried first. */
     void writeText(byte[] data, int from, int length) {
         if (length >= 4 * Pages.MAX_ALPHABET
-                && (writeLetters(data, from, length)
+                && (writeHexadecimal(data, from, length)
+                        || writeLetters(data, from, length)
                         || (findAlphabet(data, from, from + length) && writeLetters(data, from, length)))) {
             return;
         }
         unsigned(0);
         append(data, from, length);
+    }
+
+    /** Writes nothing and returns false for any other text. */
+    private boolean writeHexadecimal(byte[] data, int from, int length) {
+        int start = size;
+        int even = length & -2;
+        for (Hexadecimal digits : Hexadecimal.BOTH) {
+            unsigned(Pages.MAX_ALPHABET);
+            fixed(digits.firstEight(), Long.BYTES).fixed(digits.lastEight(), Long.BYTES);
+            reserve(length / 2 + Long.BYTES);
+            // The last eight may overlap those before.
+            int last = even - Long.BYTES;
+            if (digits.pack(data, from, even & -Long.BYTES, bytes, size)
+                    && digits.pack(data, from + last, Long.BYTES, bytes, size + last / 2)) {
+                size += even / 2;
+                append(data, from + even, length - even);
+                return true;
+            }
+            size = start;
+        }
+        return false;
     }
 
     /** Writes nothing and returns false unless the alphabet has all of the letters. */
@@ -100,7 +129,9 @@ final class PageOutput extends ByteOutput {
 
     void writeNumbers(long[] values, int from, int count) {
         int runs = count < PROBED_VALUES ? 0 : findRuns(values, from, count);
-        if (runs == 0) {
+        if (runs == 0 && count >= LEAST_RISING && rise(values, from, count)) {
+            writeDifferences(values, from, count);
+        } else if (runs == 0) {
             writePacked(values, from, count);
         } else if (runs == 1) {
             writePacked(runValues, 0, 1);
@@ -112,14 +143,34 @@ final class PageOutput extends ByteOutput {
         }
     }
 
+    /** In small steps. Any other numbers show that within their first few. */
+    private static boolean rise(long[] values, int from, int count) {
+        long longestStep = (values[from + count - 1] - values[from]) >> LEAST_SAVED_BITS;
+        for (int i = from + 1; i < from + count; i++) {
+            long step = values[i] - values[i - 1];
+            if (step < 0 || step > longestStep) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void writeDifferences(long[] values, int from, int count) {
+        unsigned(Pages.DIFFERENCES);
+        signed(values[from]);
+        try (Scratch scratch = Scratch.open()) {
+            long[] steps = scratch.longs(count - 1);
+            for (int i = 0; i < count - 1; i++) {
+                steps[i] = values[from + i + 1] - values[from + i];
+            }
+            writePacked(steps, 0, count - 1);
+        }
+    }
+
     /** Returns 0 unless they are few. Most columns show that within their first values. */
     private int findRuns(long[] values, int from, int count) {
-        int changes = 0;
-        for (int i = from + 1; i < from + PROBED_VALUES; i++) {
-            changes += values[i] == values[i - 1] ? 0 : 1;
-        }
         int most = count / LEAST_MEAN_RUN;
-        if (changes > PROBED_VALUES / 4) {
+        if (changes(values, from, PROBED_VALUES) > PROBED_VALUES / 4 || changes(values, from, count) >= most) {
             return 0;
         }
         if (runValues.length < most) {
@@ -128,9 +179,7 @@ final class PageOutput extends ByteOutput {
         }
         int runs = 0;
         for (int at = from, end = from + count; at < end; runs++) {
-            if (runs == most) {
-                return 0;
-            }
+
             runValues[runs] = values[at];
             int repeats = Arrays.mismatch(values, at, end - 1, values, at + 1, end);
             runLengths[runs] = repeats < 0 ? end - at : repeats + 1;
@@ -139,21 +188,31 @@ final class PageOutput extends ByteOutput {
         return runs;
     }
 
-    private void writePacked(long[] values, int from, int count) {
-        long lowest = count == 0 ? 0 : values[from];
-        long highest = lowest;
-        for (int i = from; i < from + count; i++) {
-            lowest = Math.min(lowest, values[i]);
-            highest = Math.max(highest, values[i]);
+    private static long changes(long[] values, int from, int count) {
+        long changes = 0;
+        for (int i = from + 1; i < from + count; i++) {
+            long difference = values[i] ^ values[i - 1];
+            changes += (difference | -difference) >>> 63;
         }
-        Divisor divisor = Divisor.common(values, from, count, lowest);
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(divisor.divide(highest - lowest));
-        bits = bits > Pages.MAX_PACKED_BITS ? Long.SIZE : bits;
+        return changes;
+    }
+
+    private void writePacked(long[] values, int from, int count) {
+        Extent extent = Extent.of(values, from, count);
+        long lowest = extent.lowest();
+        Divisor divisor = extent.divisor();
+        int bits = extent.bits() > Pages.MAX_PACKED_BITS ? Long.SIZE : extent.bits();
         unsigned(bits);
         signed(lowest);
         if (bits > 0) {
             unsigned(divisor.value());
-            pack(values, from, count, lowest, divisor, bits);
+            if (count < Lanes.LEAST_COUNT) {
+                pack(values, from, count, lowest, divisor, bits);
+            } else {
+                reserve(Lanes.sizeInBytes(count, bits));
+                Lanes.pack(values, from, count, lowest, divisor, bits, bytes, size);
+                size += (int) Lanes.sizeInBytes(count, bits);
+            }
         }
     }
 }

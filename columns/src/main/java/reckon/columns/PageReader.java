@@ -19,43 +19,55 @@ final class PageReader extends PageInput {
 
     Batch read() {
         int rows = readRows();
-        return new Batch(rows, readAll(rows));
+        return new Batch(rows, readAll(findColumns().length - 1, rows));
     }
 
     /** After {@link #readRows}: where each column begins, and then where the last one ends. */
-    int[] findColumns(int rows) {
+    int[] findColumns() {
         int[] starts = new int[readCount() + 1];
+        for (int i = 1; i < starts.length; i++) {
+            starts[i] = readCount();
+        }
         starts[0] = at;
         for (int i = 1; i < starts.length; i++) {
-            skipVector(rows);
-            starts[i] = at;
+            starts[i] += starts[i - 1];
         }
         return starts;
     }
 
-    private void skipVector(int rows) {
-        int form = page[at] & ~Pages.HAS_NULLS;
-        if (form != Pages.LONGS && form != Pages.BYTES && form != Pages.DICTIONARY) {
-            var _ = readVector(rows);
-            return;
+    /** The words of a dictionary, as their codes in the table. */
+    int[] readWords(int rows, WordTable table) {
+        int head = readCount();
+        if ((head & Pages.IN_PLANE) != 0) {
+            var _ = Field.described(head, this);
+        } else {
+            if ((head & Pages.HAS_NULLS) != 0) {
+                var _ = skipFlags(rows);
+            }
+            skipNumbers(rows);
         }
-        int present = (readCount() & Pages.HAS_NULLS) == 0 ? rows : skipFlags(rows);
-        if (form != Pages.BYTES) {
-            skipNumbers(form == Pages.LONGS ? present : rows);
-        }
-        if (form != Pages.LONGS) {
-            int count = form == Pages.BYTES ? rows : readCount();
-            int length = readOffsets(count)[count];
-            int letters = readCount();
-            at += letters == 0 ? length : letters + length / 2 + length % 2;
-        }
+        int size = readCount();
+        return table.codesOf(readStrings(size, null), size);
     }
 
-    /** Reads a vector of numbers into the array from {@code first} on, and returns its NULLs. */
-    boolean @Nullable [] readLongs(long[] values, int first, int rows) {
-        boolean[] nulls = (readCount() & Pages.HAS_NULLS) == 0 ? null : readFlags(rows);
-        readPresent(values, first, rows, nulls);
-        return nulls;
+    /**
+     * Reads the codes of some rows of a dictionary, each to its own place among the positions.
+     *
+     * @param nulls is written only if the page has any, and must then exist
+     */
+    void readChosenCodes(int rows, Chosen chosen, long[] codes, boolean @Nullable [] nulls) {
+        int head = readCount();
+        if ((head & Pages.IN_PLANE) != 0) {
+            Field.described(head, this).read(page, rows, chosen, codes, nulls);
+            return;
+        }
+        if ((head & Pages.HAS_NULLS) != 0) {
+            boolean[] all = readFlags(rows);
+            for (int i = chosen.from(); i < chosen.to(); i++) {
+                Objects.requireNonNull(nulls)[i] = all[chosen.rowAt(i)];
+            }
+        }
+        readChosenNumbers(rows, chosen, codes);
     }
 
     /**
@@ -64,23 +76,35 @@ final class PageReader extends PageInput {
      * @param nulls is written only if the page has any, and must then exist
      */
     void readChosenLongs(int rows, Chosen chosen, long[] values, boolean @Nullable [] nulls) {
-        if ((readCount() & Pages.HAS_NULLS) == 0) {
+        int head = readCount();
+        if ((head & Pages.IN_PLANE) != 0) {
+            Field.described(head, this).read(page, rows, chosen, values, nulls);
+            return;
+        }
+        if ((head & Pages.HAS_NULLS) == 0) {
             readChosenNumbers(rows, chosen, values);
             return;
         }
         boolean[] missing = Objects.requireNonNull(nulls);
-        int[] places = new int[chosen.to() - chosen.from()];
-        int count = placeAmongPresent(rows, chosen, places, missing);
-        long[] present = new long[places.length];
-        readChosenNumbers(count, new Chosen(places, 0, places.length, 0), present);
-        for (int i = 0; i < present.length; i++) {
-            values[chosen.from() + i] = present[i] & (missing[chosen.from() + i] ? 0 : -1);
+        if (chosen.positions() == null) {
+            boolean[] flags = readFlags(rows);
+            readPresent(values, chosen.from(), rows, flags);
+            System.arraycopy(flags, 0, missing, chosen.from(), rows);
+            return;
+        }
+        try (Scratch scratch = Scratch.open()) {
+            int[] places = scratch.ints(chosen.to());
+            int count = placeAmongPresent(rows, chosen, places, missing);
+            readChosenNumbers(count, new Chosen(places, chosen.from(), chosen.to(), 0), values);
+        }
+        for (int i = chosen.from(); i < chosen.to(); i++) {
+            values[i] &= Vectors.bit(missing[i]) - 1L;
         }
     }
 
     /**
-     * Reads the flags, and returns how many values are present. A NULL gets place 0, which can be read even where none
-     * is, as then no bit is.
+     * Reads the flags, and returns how many values are present. A NULL gets the place of the value before it, so that the places
+     * ascend. Place 0 can be read even where no value is, as then no bit is.
      */
     private int placeAmongPresent(int rows, Chosen chosen, int[] places, boolean[] nulls) {
         int[] nullsBefore = new int[Math.ceilDiv(rows, Long.SIZE)];
@@ -88,11 +112,11 @@ final class PageReader extends PageInput {
             nullsBefore[word] =
                     nullsBefore[word - 1] + Long.bitCount(Memory.getLong(page, at + (word - 1) * Long.BYTES));
         }
-        for (int i = 0; i < places.length; i++) {
-            int row = chosen.positions()[chosen.from() + i] - chosen.firstRow();
+        for (int i = chosen.from(); i < chosen.to(); i++) {
+            int row = chosen.rowAt(i);
             long upToRow = Memory.getLong(page, at + (row >>> 6) * Long.BYTES) << ~row;
-            nulls[chosen.from() + i] = upToRow < 0;
-            places[i] = (row - nullsBefore[row >>> 6] - Long.bitCount(upToRow)) & ~(int) (upToRow >> 63);
+            nulls[i] = upToRow < 0;
+            places[i] = Math.max(0, row - nullsBefore[row >>> 6] - Long.bitCount(upToRow));
         }
         return skipFlags(rows);
     }
@@ -105,7 +129,7 @@ final class PageReader extends PageInput {
         int[] offsets = new int[chosen.to() - chosen.from() + 1];
         int[] starts = new int[offsets.length - 1];
         for (int i = 0; i < starts.length; i++) {
-            int row = chosen.positions()[chosen.from() + i] - chosen.firstRow();
+            int row = chosen.rowAt(chosen.from() + i);
             starts[i] = all[row];
             offsets[i + 1] = offsets[i] + all[row + 1] - all[row];
         }
@@ -129,8 +153,8 @@ final class PageReader extends PageInput {
         return readCount();
     }
 
-    private List<Vector> readAll(int rows) {
-        Vector[] vectors = new Vector[readCount()];
+    private List<Vector> readAll(int columns, int rows) {
+        Vector[] vectors = new Vector[columns];
         for (int i = 0; i < vectors.length; i++) {
             vectors[i] = readVector(rows);
         }
@@ -139,6 +163,9 @@ final class PageReader extends PageInput {
 
     Vector readVector(int rows) {
         int head = readCount();
+        if ((head & Pages.IN_PLANE) != 0) {
+            return readField(head, rows);
+        }
         boolean[] nulls = (head & Pages.HAS_NULLS) == 0 ? null : readFlags(rows);
         return switch (head & ~Pages.HAS_NULLS) {
             case Pages.LONGS -> new Longs(readPresent(rows, nulls), nulls);
@@ -153,9 +180,22 @@ final class PageReader extends PageInput {
                 int[] offsets = readOffsets(rows);
                 yield new Lists(offsets, readVector(offsets[rows]), nulls);
             }
-            case Pages.STRUCTS -> new Structs(readAll(rows), nulls);
+            case Pages.STRUCTS -> new Structs(readAll(readCount(), rows), nulls);
             default -> throw new IllegalArgumentException("A page has the unknown form " + head);
         };
+    }
+
+    private Vector readField(int head, int rows) {
+        Field field = Field.described(head, this);
+        long[] values = new long[rows];
+        boolean[] nulls = field.hasNulls() ? new boolean[rows] : null;
+        field.read(page, rows, new Chosen(null, 0, rows, 0), values, nulls);
+        if ((head & ~Pages.FLAGS) == Pages.LONGS) {
+            return new Longs(values, Vectors.nullsIfAny(nulls));
+        }
+        int[] codes = Vectors.narrow(values, rows, new int[rows]);
+        int size = readCount();
+        return new Dictionary(codes, readStrings(size, null), size, Vectors.nullsIfAny(nulls));
     }
 
     private long[] readPresent(int rows, boolean @Nullable [] nulls) {

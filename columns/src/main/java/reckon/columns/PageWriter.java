@@ -1,8 +1,11 @@
 package reckon.columns;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
 import reckon.columns.Vector.Lists;
@@ -12,34 +15,114 @@ import reckon.columns.Vector.Wides;
 
 /** Writes several {@link Pages} at once, a column at a time, so that only one column need be in page order. */
 final class PageWriter {
-    /** One column of all pages. */
-    private record Written(byte[] bytes, int[] pageStarts) {}
+    private static final int USUAL_SHRINKING = 3;
+
+    /** A smaller page gains more from ranges and words of its own than from {@link Planes}. */
+    private static final int LEAST_ROWS_IN_PLANES = 16;
+
+    /** Every page repeats all words of a dictionary whose codes are in a plane. They may take this, and half a byte a row. */
+    private static final int FREE_WORD_BYTES = 128;
+
+    /** After so many pages in a row whose strings do not repeat, only one in so many is searched for repeats. */
+    private static final int SEARCHED_PAGES = 16;
 
     private final int[] bounds;
-    private final List<Written> columns = new ArrayList<>();
-    private final PageOutput output = new PageOutput();
+    private final PageOutput output;
+    private final Scratch scratch;
+    private final Planes planes;
+    private final ByteOutput head = new ByteOutput();
+
+    /** For each column, where its part of each page begins in the output, and then where the last ends. */
+    private final List<int[]> columns = new ArrayList<>();
+
+    private int pagesOfManyWords;
     private long[] numbers = {};
     private int[] usedCodes = {};
 
     /** For each word of a dictionary, one more than its code in this page. All zero between uses. */
     private int[] pageCodes = {};
 
-    /** Page {@code i} gets the rows from {@code bounds[i]} to {@code bounds[i + 1]}. */
-    PageWriter(int[] bounds) {
+    /**
+     * Page {@code i} gets the rows from {@code bounds[i]} to {@code bounds[i + 1]}.
+     *
+     * @param madeBytes about the size of all vectors
+     */
+    PageWriter(int[] bounds, long madeBytes, Scratch scratch) {
         this.bounds = bounds;
+        this.scratch = scratch;
+        planes = new Planes(bounds[bounds.length - 1], scratch);
+        output = new PageOutput(scratch.bytes(Vectors.arrayLength(madeBytes / USUAL_SHRINKING)));
     }
 
+    /** @param vector in the order of the pages */
     void addColumn(Vector vector) {
+        pagesOfManyWords = 0;
+        forEachPage(page -> writeVector(vector, bounds[page], rows(page)));
+    }
+
+    /** Like {@link #addToPlane}, for pieces that suit a plane without being joined. */
+    boolean addPiecesToPlane(List<Piece> pieces) {
+        if (meanRows() < LEAST_ROWS_IN_PLANES
+                || !pieces.stream().allMatch(piece -> piece.vector() instanceof Longs longs && longs.nulls() == null)) {
+            return false;
+        }
+        int start = output.size();
+        planes.addPlain(pieces).describe(Pages.LONGS, output);
+        repeatInEveryPage(start);
+        return true;
+    }
+
+    /** Takes a column whose rows {@link #reorderPlanes} will put in the order of the pages, unless it does not suit a plane. */
+    boolean addToPlane(Vector vector) {
+        if (meanRows() < LEAST_ROWS_IN_PLANES) {
+            return false;
+        }
+        boolean hasLongWords = vector instanceof Dictionary coded
+                && (long) coded.size() + coded.words().offsets()[coded.size()] > FREE_WORD_BYTES + meanRows() / 2;
+        Field field = hasLongWords ? null : planes.add(vector);
+        if (field == null) {
+            return false;
+        }
+        int start = output.size();
+        if (vector instanceof Dictionary coded) {
+            field.describe(Pages.DICTIONARY, output);
+            output.unsigned(coded.size());
+            makeRoom(coded.size());
+            writeStrings(coded.words(), 0, coded.size());
+        } else {
+            field.describe(Pages.LONGS, output);
+        }
+        repeatInEveryPage(start);
+        return true;
+    }
+
+    private int meanRows() {
+        return bounds[bounds.length - 1] / (bounds.length - 1);
+    }
+
+    private void repeatInEveryPage(int start) {
+        byte[] description = output.takeFrom(start);
+        forEachPage(_ -> output.append(description, 0, description.length));
+    }
+
+    /** After the last column. */
+    void reorderPlanes(Scatter order) {
+        planes.reorder(order);
+    }
+
+    private void forEachPage(IntConsumer write) {
         int[] pageStarts = new int[bounds.length];
+        pageStarts[0] = output.size();
         for (int page = 0; page < bounds.length - 1; page++) {
-            writeVector(vector, bounds[page], rows(page));
+            write.accept(page);
             pageStarts[page + 1] = output.size();
         }
-        columns.add(new Written(output.take(), pageStarts));
+        columns.add(pageStarts);
     }
 
+    /** Without the planes. */
     long sizeInBytes() {
-        return columns.stream().mapToLong(column -> column.bytes().length).sum();
+        return output.size();
     }
 
     int rows(int page) {
@@ -47,21 +130,34 @@ final class PageWriter {
     }
 
     byte[] page(int page) {
-        output.unsigned(Pages.VERSION);
-        output.unsigned(rows(page));
-        output.unsigned(columns.size());
-        for (Written column : columns) {
-            int start = column.pageStarts()[page];
-            output.append(column.bytes(), start, column.pageStarts()[page + 1] - start);
+        head.clear();
+        head.unsigned(Pages.VERSION);
+        head.unsigned(rows(page));
+        head.unsigned(columns.size());
+        long size = planes.sizeInBytes(rows(page)) + Pages.SPARE_BYTES;
+        for (int[] starts : columns) {
+            head.unsigned(starts[page + 1] - starts[page]);
+            size += starts[page + 1] - starts[page];
         }
-        return output.take();
+        byte[] bytes = Arrays.copyOf(head.array(), Vectors.arrayLength(head.size() + size));
+        int at = head.size();
+        for (int[] starts : columns) {
+            System.arraycopy(output.array(), starts[page], bytes, at, starts[page + 1] - starts[page]);
+            at += starts[page + 1] - starts[page];
+        }
+        planes.write(bounds[page], rows(page), bytes, at);
+        return bytes;
+    }
+
+    private void makeRoom(int count) {
+        if (numbers.length < count) {
+            numbers = scratch.longs(count + count / 4);
+            usedCodes = scratch.ints(numbers.length);
+        }
     }
 
     private void writeVector(Vector vector, int from, int count) {
-        if (numbers.length < count) {
-            numbers = new long[count + count / 4];
-            usedCodes = new int[numbers.length];
-        }
+        makeRoom(count);
         switch (vector) {
             case Longs v -> writePresent(v.values(), writeHead(Pages.LONGS, v, from, count), from, count);
             case Wides v -> {
@@ -120,11 +216,14 @@ final class PageWriter {
     }
 
     private void writeBytes(Bytes vector, int from, int count) {
-        WordTable table = new WordTable();
-        if (findFewWords(vector, from, count, table)) {
+        WordTable table =
+                pagesOfManyWords < SEARCHED_PAGES || pagesOfManyWords % SEARCHED_PAGES == 0 ? new WordTable() : null;
+        if (table != null && findFewWords(vector, from, count, table)) {
+            pagesOfManyWords = 0;
             writeHead(Pages.DICTIONARY, vector, from, count);
             writeCodesAndWords(count, table.words(), table.size());
         } else {
+            pagesOfManyWords++;
             writeHead(Pages.BYTES, vector, from, count);
             writeStrings(vector, from, count);
         }
@@ -151,12 +250,33 @@ final class PageWriter {
         if (pageCodes.length < vector.size()) {
             pageCodes = new int[vector.size()];
         }
-        int used = renumber(vector.codes(), from, count);
+        int used = vector.size() <= Long.SIZE
+                ? renumberFew(vector.codes(), from, count)
+                : renumber(vector.codes(), from, count);
         for (int i = 0; i < used; i++) {
             pageCodes[usedCodes[i]] = 0;
         }
         writeHead(Pages.DICTIONARY, vector, from, count);
         writeCodesAndWords(count, Vectors.gatherBytes(vector.words(), usedCodes, used, null), used);
+    }
+
+    /** One number tells which words are used, so no row needs a branch. */
+    private int renumberFew(int[] codes, int from, int count) {
+        long present = 0;
+        for (int i = from; i < from + count; i++) {
+            present |= 1L << codes[i];
+        }
+        int used = 0;
+        for (long left = present; left != 0; left &= left - 1) {
+            usedCodes[used] = Long.numberOfTrailingZeros(left);
+            pageCodes[usedCodes[used]] = used++;
+        }
+        long[] target = numbers;
+        int[] own = pageCodes;
+        for (int i = 0; i < count; i++) {
+            target[i] = own[codes[from + i]];
+        }
+        return used;
     }
 
     private int renumber(int[] codes, int from, int count) {

@@ -18,15 +18,21 @@ final class PredicateCompiler {
 
     private final List<Column> layout;
 
-    PredicateCompiler(List<Column> layout) {
+    private final boolean computes;
+
+    /** @param computes whether it also compares {@link Expressions}, whose masks can throw {@link ArithmeticException} */
+    PredicateCompiler(List<Column> layout, boolean computes) {
         this.layout = layout;
+        this.computes = computes;
     }
 
     Optional<Mask> compile(Expr predicate, boolean wanted) {
         List<Column> reads = List.copyOf(predicate.reads());
         if (reads.size() == 1 && reads.getFirst().type().kind() == Type.Kind.VARCHAR) {
             int position = Batches.positions(reads, layout)[0];
-            return new PredicateCompiler(reads).byRow(predicate, wanted).map(test -> new WordMask(position, test));
+            return new PredicateCompiler(reads, computes)
+                    .byRow(predicate, wanted)
+                    .map(test -> new WordMask(position, test));
         }
         return byRow(predicate, wanted);
     }
@@ -55,8 +61,15 @@ final class PredicateCompiler {
         return Optional.of(needsAll ? batch -> Masks.all(masks, batch) : batch -> Masks.any(masks, batch));
     }
 
+    /** A constant is read before there is a batch, so it must not throw. A truth value would lead back here. */
+    private Optional<Operands.Operand> operand(Expr value) {
+        return computes && !value.reads().isEmpty() && !value.type().equals(Type.BOOLEAN)
+                ? Expressions.compile(value, layout).map(values -> values::apply)
+                : Operands.compile(value, layout);
+    }
+
     private Optional<Mask> isNull(Expr input, boolean wanted) {
-        return Operands.compile(input, layout)
+        return operand(input)
                 .map(operand ->
                         batch -> Masks.atNulls(operand.apply(batch), wanted, Masks.constant(batch.rows(), !wanted)));
     }
@@ -82,7 +95,7 @@ final class PredicateCompiler {
     }
 
     private Optional<Side> side(Expr value) {
-        return Operands.compile(value, layout).map(operand -> {
+        return operand(value).map(operand -> {
             if (value.reads().isEmpty()) {
                 Vector constant = Canonical.of(value.type(), operand.apply(new Batch(1, List.of())), 1);
                 return new Side(_ -> constant, 0);
@@ -180,7 +193,11 @@ final class PredicateCompiler {
 
         /** Numbers then take the quick loop. The outcomes at NULLs are dropped afterwards. */
         private static Vector blindToNulls(Vector values) {
-            return values instanceof Longs longs ? new Longs(longs.values(), null) : values;
+            return switch (values) {
+                case Longs longs -> new Longs(longs.values(), null);
+                case Vector.Wides wides -> new Vector.Wides(wides.low(), wides.high(), null);
+                default -> values;
+            };
         }
 
         private static byte[] dropNulls(Side side, Vector values, byte[] mask) {

@@ -3,6 +3,9 @@ package reckon.columns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Concatenation.Piece;
+import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Longs;
 import reckon.plan.Edge;
 import reckon.plan.Edge.Routing;
@@ -16,27 +19,32 @@ import reckon.plan.TaskReport;
  */
 public final class Router {
     private static final int PAGE_BYTES = 1 << 20;
+    private static final int MANY_PARTITIONS = 128;
+    private static final int LARGE_PAGE_ROWS = 512;
 
     private final Edge edge;
     private final int task;
     private final TaskPorts ports;
     private final boolean scatters;
     private final long flushBytes;
-    private final Canonical wholeRows;
     private final Canonical keys;
+    private final Canonical wholeRows;
     private final BatchBuffer buffer = new BatchBuffer();
-    private final List<int[]> bufferedPartitions = new ArrayList<>();
+    private final List<int[]> partitions = new ArrayList<>();
     private long rows;
     private long bytes;
     private long digest;
+
+    /** Rows are digested while they are in the cache: as they come, or, if they are still packed then, as they are encoded. */
+    private boolean digestsLate;
 
     /** @param task the sender's index in its stage */
     public Router(Edge edge, int task, TaskPorts ports, long budgetBytes) {
         this.edge = edge;
         this.task = task;
         this.ports = ports;
-        this.wholeRows = new Canonical(edge.columns(), edge.columns());
         this.keys = new Canonical(edge.routing().columns(), edge.columns());
+        this.wholeRows = new Canonical(edge.columns(), edge.columns());
         this.scatters = edge.routing() instanceof Routing.Direct
                 || (edge.routing() instanceof Routing.Hash && edge.partitions() > 1);
         // Once every partition can fill most of a page, holding more only pushes the rows out of the cache.
@@ -45,11 +53,20 @@ public final class Router {
 
     /** @param batch has the edge's columns */
     public void add(Batch batch) {
+        if (batch.rows() == 0) {
+            return;
+        }
         rows += batch.rows();
-        digest += Hashes.digest(wholeRows.of(batch));
-        if (scatters && batch.rows() > 0) {
-            Batch key = keys.of(batch);
-            bufferedPartitions.add(edge.routing() instanceof Routing.Direct ? named(key) : hashed(key));
+        if (buffer.rows() == 0) {
+            digestsLate = batch.vectors() instanceof Deferred;
+        }
+        try (Scratch scratch = Scratch.open()) {
+            Batch view = scratch.view(batch);
+            digest += digestsLate ? 0 : Hashes.digest(wholeRows.of(view));
+            if (scatters) {
+                Batch key = keys.of(view);
+                partitions.add(edge.routing() instanceof Routing.Direct ? named(key) : hashed(key, scratch));
+            }
         }
         buffer.add(batch);
         if (buffer.bytes() + (long) Scatter.BYTES_PER_ROW * buffer.rows() >= flushBytes) {
@@ -62,52 +79,89 @@ public final class Router {
         return new TaskReport.Sent(edge.id(), rows, bytes, digest);
     }
 
-    private int[] hashed(Batch key) {
-        long[] hashes = Hashes.ofRows(key);
-        int[] partitions = new int[hashes.length];
-        int partitionCount = edge.partitions();
-        for (int i = 0; i < hashes.length; i++) {
-            partitions[i] = Hashes.partition(hashes[i], partitionCount);
-        }
-        return partitions;
-    }
-
-    private int[] named(Batch key) {
-        Longs names = (Longs) key.vector(0);
-        int[] partitions = new int[key.rows()];
-        for (int i = 0; i < partitions.length; i++) {
-            long name = names.values()[i];
-            if (names.isNull(i) || name < 0 || name >= edge.partitions()) {
-                throw new IllegalArgumentException(
-                        "Edge " + edge.id() + " has no partition " + (names.isNull(i) ? "NULL" : name));
-            }
-            partitions[i] = (int) name;
-        }
-        return partitions;
-    }
-
     private void flush() {
         int count = buffer.rows();
         if (count == 0) {
             return;
         }
         int pageRows = Math.clamp((long) PAGE_BYTES * count / Math.max(1, buffer.bytes()), 1, count);
-        if (scatters) {
-            Scatter scatter = new Scatter(bufferedPartitions, edge.partitions());
-            PageWriter writer = new PageWriter(pageBounds(scatter.starts(), pageRows));
-            buffer.drain(pieces -> writer.addColumn(scatter.ordered(pieces)));
-            sendAll(writer, scatter.starts(), 0);
-            bufferedPartitions.clear();
-        } else {
-            int partition = edge.routing() instanceof Routing.Forward ? task : 0;
-            sendAll(write(buffer.take(), pageRows), new int[] {0, count}, partition);
+        try (Scratch scratch = Scratch.open()) {
+            Scatter order = scatters ? new Scatter(partitions, count, edge.partitions(), scratch) : null;
+            partitions.clear();
+            int[] starts = order == null ? new int[] {0, count} : order.starts();
+            PageWriter writer = new PageWriter(pageBounds(starts, pageRows), buffer.bytes(), scratch);
+            long[] hashes = Hashes.begin(digestsLate ? count : 0, scratch);
+            for (int column = 0; column < edge.columns().size(); column++) {
+                // Each column is encoded while it is in the cache, and the next takes its place there.
+                try (Scratch brief = Scratch.open()) {
+                    encode(column, order, writer, hashes, brief);
+                }
+                buffer.drop(column);
+            }
+            buffer.clear();
+            if (order != null) {
+                writer.reorderPlanes(order);
+            }
+            digest += digestsLate ? Hashes.digest(hashes, count) : 0;
+            sendAll(writer, starts, edge.routing() instanceof Routing.Forward ? task : 0);
         }
     }
 
-    private static PageWriter write(Batch batch, int pageRows) {
-        PageWriter writer = new PageWriter(pageBounds(new int[] {0, batch.rows()}, pageRows));
-        batch.vectors().forEach(writer::addColumn);
-        return writer;
+    private void encode(int column, @Nullable Scatter order, PageWriter writer, long[] hashes, Scratch scratch) {
+        if (order != null && !digestsLate && buffer.isMade()) {
+            List<Piece> pieces = buffer.apart(column);
+            if (pieces.stream().allMatch(piece -> piece.vector() instanceof Bytes)) {
+                writer.addColumn(order.strings(pieces, scratch));
+                return;
+            }
+            if (!savesBytesFirst() && writer.addPiecesToPlane(pieces)) {
+                return;
+            }
+        }
+        Vector values = buffer.column(column, scratch);
+        if (digestsLate) {
+            Hashes.fold(
+                    hashes,
+                    buffer.rows(),
+                    Canonical.of(edge.columns().get(column).type(), values, buffer.rows()));
+        }
+        if (order == null) {
+            writer.addColumn(values);
+        } else if (savesBytesFirst() || !writer.addToPlane(values)) {
+            writer.addColumn(order.ordered(values, scratch));
+        }
+    }
+
+    /**
+     * A page's own ranges are narrower than those of all rows, and a large page finds them at little cost. That pays where
+     * the rows cross a network, as those of so many partitions do.
+     */
+    private boolean savesBytesFirst() {
+        return edge.partitions() >= MANY_PARTITIONS && buffer.rows() / edge.partitions() >= LARGE_PAGE_ROWS;
+    }
+
+    private int[] hashed(Batch key, Scratch scratch) {
+        long[] hashes = Hashes.ofRows(key, scratch);
+        int[] own = new int[key.rows()];
+        int partitionCount = edge.partitions();
+        for (int i = 0; i < own.length; i++) {
+            own[i] = Hashes.partition(hashes[i], partitionCount);
+        }
+        return own;
+    }
+
+    private int[] named(Batch key) {
+        Longs names = (Longs) key.vector(0);
+        int[] own = new int[key.rows()];
+        for (int i = 0; i < own.length; i++) {
+            long name = names.values()[i];
+            if (names.isNull(i) || name < 0 || name >= edge.partitions()) {
+                throw new IllegalArgumentException(
+                        "Edge " + edge.id() + " has no partition " + (names.isNull(i) ? "NULL" : name));
+            }
+            own[i] = (int) name;
+        }
+        return own;
     }
 
     /** Cuts each partition's rows into pages of equal size. */
@@ -139,7 +193,8 @@ public final class Router {
     private void sendPage(int partition, byte[] page, int pageRows) {
         if (page.length > PAGE_BYTES + PAGE_BYTES / 4 && pageRows > 1) {
             int partRows = Math.ceilDiv(pageRows, Math.ceilDiv(page.length, PAGE_BYTES));
-            PageWriter parts = write(Pages.decode(page), partRows);
+            PageWriter parts = new PageWriter(pageBounds(new int[] {0, pageRows}, partRows), 0, Scratch.NONE);
+            Pages.decode(page).vectors().forEach(parts::addColumn);
             if (parts.sizeInBytes() < page.length * 5L / 4) {
                 sendAll(parts, new int[] {0, pageRows}, partition);
                 return;

@@ -13,9 +13,17 @@ public final class RowFilters {
     /** Empty when any part of the predicate is beyond it; its conjuncts may still compile one by one. */
     public static Optional<RowFilter> compile(Expr predicate) {
         List<Column> columns = List.copyOf(predicate.reads());
-        return new PredicateCompiler(columns)
+        return new PredicateCompiler(columns, false)
                 .compile(predicate, true)
                 .map(mask -> new Compiled(columns, mask, new BoundsTests(columns).compile(predicate)));
+    }
+
+    /** The same, with arithmetic too. It throws {@link ArithmeticException} for a batch that only DuckDB can test. */
+    public static Optional<RowFilter> computing(Expr predicate) {
+        List<Column> columns = List.copyOf(predicate.reads());
+        return new PredicateCompiler(columns, true)
+                .compile(predicate, true)
+                .map(mask -> new Compiled(columns, mask, _ -> true));
     }
 
     private record Compiled(List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {

@@ -39,6 +39,8 @@ public final class RowSizes {
         return new BatchStream() {
             private Batch batch = new Batch(0, List.of());
             private int position;
+            // The most rows to try next.
+            private int fitting;
 
             @Override
             public @Nullable Batch next() {
@@ -49,15 +51,17 @@ public final class RowSizes {
                     }
                     batch = whole;
                     position = 0;
+                    fitting = whole.rows();
                 }
-                int from = position++;
-                long bytes = of(batch, from);
-                for (; position < batch.rows(); position++) {
-                    bytes += of(batch, position);
-                    if (bytes > mostBytes) {
-                        break;
-                    }
+                int from = position;
+                int count = Math.min(batch.rows() - from, fitting);
+                for (long bytes = of(batch.vectors(), from, from + count);
+                        count > 1 && bytes > mostBytes;
+                        bytes = of(batch.vectors(), from, from + count)) {
+                    count = (int) Math.clamp((double) count * mostBytes / bytes, 1, count - 1);
                 }
+                position += count;
+                fitting = (int) Math.min(2L * count, Integer.MAX_VALUE);
                 return Batches.slice(batch, from, position - from);
             }
         };

@@ -5,99 +5,35 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Bytes;
+import reckon.columns.Vector.Dictionary;
 import reckon.columns.Vector.Longs;
 
-/** Orders the rows of a {@link BatchBuffer} by partition, with a counting sort. */
+/**
+ * Orders the rows of a {@link BatchBuffer} by partition, with a counting sort. Values are read in their order and written to
+ * each partition's, so that neither side waits for memory.
+ */
 final class Scatter {
+    /** A partition, a destination, and one column in its new order. */
     static final int BYTES_PER_ROW = 2 * Integer.BYTES + Long.BYTES;
 
     private final int[] starts;
-    private final List<int[]> destinations;
-    private final int[] origins;
-    private final long[] numbers;
+    private final int[] destinations;
+    private final int rows;
 
-    /** @param partitions of the rows of each batch; they are overwritten */
-    Scatter(List<int[]> partitions, int partitionCount) {
+    /** @param partitions of the rows of each batch */
+    Scatter(List<int[]> partitions, int rows, int partitionCount, Scratch scratch) {
+        this.rows = rows;
+        destinations = scratch.ints(rows);
         starts = new int[partitionCount + 1];
         partitions.forEach(this::count);
         for (int partition = 0; partition < partitionCount; partition++) {
             starts[partition + 1] += starts[partition];
         }
-        origins = new int[starts[partitionCount]];
-        numbers = new long[origins.length];
-        destinations = partitions;
         int[] next = Arrays.copyOf(starts, partitionCount);
         int firstRow = 0;
         for (int[] batch : partitions) {
             place(batch, firstRow, next);
             firstRow += batch.length;
-        }
-    }
-
-    /** The first row of each partition, and then the count of rows. */
-    int[] starts() {
-        return starts;
-    }
-
-    /** Valid until the next call: all columns of numbers share one array, which stays in the cache. */
-    Vector ordered(List<Piece> pieces) {
-        if (pieces.stream().allMatch(piece -> piece.vector() instanceof Bytes)) {
-            return strings(pieces);
-        }
-        if (!(pieces.getFirst().vector() instanceof Longs)) {
-            return Vectors.gather(Concatenation.of(pieces), origins, origins.length);
-        }
-        for (int i = 0; i < pieces.size(); i++) {
-            move(((Longs) pieces.get(i).vector()).values(), destinations.get(i), numbers);
-        }
-        return new Longs(numbers, nulls(pieces));
-    }
-
-    /** They are read in their order and written to each partition's, so that neither side waits for memory. */
-    private Bytes strings(List<Piece> pieces) {
-        int[] offsets = new int[origins.length + 1];
-        for (int i = 0; i < pieces.size(); i++) {
-            moveLengths(((Bytes) pieces.get(i).vector()).offsets(), destinations.get(i), offsets);
-        }
-        byte[] data = new byte[Vectors.arrayLength(addUp(offsets))];
-        for (int i = 0; i < pieces.size(); i++) {
-            moveStrings((Bytes) pieces.get(i).vector(), destinations.get(i), data, offsets);
-        }
-        return new Bytes(data, offsets, nulls(pieces));
-    }
-
-    private boolean @Nullable [] nulls(List<Piece> pieces) {
-        return Vectors.gather(Concatenation.joinNulls(pieces, origins.length), origins, origins.length);
-    }
-
-    private static void moveLengths(int[] offsets, int[] destinations, int[] target) {
-        for (int i = 0; i < destinations.length; i++) {
-            target[destinations[i] + 1] = offsets[i + 1] - offsets[i];
-        }
-    }
-
-    private static long addUp(int[] lengths) {
-        long sum = 0;
-        for (int i = 0; i < lengths.length; i++) {
-            sum += lengths[i];
-            lengths[i] = (int) sum;
-        }
-        return sum;
-    }
-
-    private static void moveStrings(Bytes source, int[] destinations, byte[] target, int[] targetOffsets) {
-        byte[] data = source.data();
-        int[] offsets = source.offsets();
-        for (int i = 0; i < destinations.length; i++) {
-            int from = offsets[i];
-            int length = offsets[i + 1] - from;
-            int to = targetOffsets[destinations[i]];
-            if (length >= Long.BYTES && length <= 2 * Long.BYTES) {
-                Memory.putLong(target, to, Memory.getLong(data, from));
-                Memory.putLong(target, to + length - Long.BYTES, Memory.getLong(data, from + length - Long.BYTES));
-            } else {
-                System.arraycopy(data, from, target, to, length);
-            }
         }
     }
 
@@ -109,13 +45,116 @@ final class Scatter {
 
     private void place(int[] partitions, int firstRow, int[] next) {
         for (int i = 0; i < partitions.length; i++) {
-            partitions[i] = next[partitions[i]]++;
-            origins[partitions[i]] = firstRow + i;
+            destinations[firstRow + i] = next[partitions[i]]++;
         }
     }
 
-    private static void move(long[] source, int[] destinations, long[] target) {
-        for (int i = 0; i < destinations.length; i++) {
+    /** The first row of each partition, and then the count of rows. */
+    int[] starts() {
+        return starts;
+    }
+
+    /** Rows of eight bytes. */
+    byte[] move(byte[] words, byte[] target) {
+        int[] places = destinations;
+        for (int i = 0; i < rows; i++) {
+            Memory.putLong(target, Long.BYTES * places[i], Memory.getLong(words, Long.BYTES * i));
+        }
+        return target;
+    }
+
+    private long[] move(long[] values, long[] target) {
+        int[] places = destinations;
+        for (int i = 0; i < rows; i++) {
+            target[places[i]] = values[i];
+        }
+        return target;
+    }
+
+    Vector ordered(Vector all, Scratch scratch) {
+        if (all instanceof Longs longs) {
+            return new Longs(move(longs.values(), scratch.longs(rows)), ordered(longs.nulls()));
+        }
+        if (all instanceof Bytes) {
+            return strings(List.of(new Piece(all, rows)), scratch);
+        }
+        int[] places = scratch.ints(rows);
+        if (all instanceof Dictionary coded) {
+            move(coded.codes(), destinations, rows, places);
+            return new Dictionary(places, coded.words(), coded.size(), ordered(coded.nulls()));
+        }
+        for (int row = 0; row < rows; row++) {
+            places[destinations[row]] = row;
+        }
+        return Vectors.gather(all, places, rows);
+    }
+
+    /** Pieces of plain strings, which need not be joined first. */
+    Bytes strings(List<Piece> pieces, Scratch scratch) {
+        int[] offsets = scratch.ints(rows + 1);
+        offsets[0] = 0;
+        int at = 0;
+        for (Piece piece : pieces) {
+            moveLengths(((Bytes) piece.vector()).offsets(), at, piece.rows(), offsets);
+            at += piece.rows();
+        }
+        byte[] data = scratch.bytes(Vectors.arrayLength(addUp(offsets, rows)));
+        at = 0;
+        for (Piece piece : pieces) {
+            moveStrings((Bytes) piece.vector(), at, piece.rows(), data, offsets);
+            at += piece.rows();
+        }
+        return new Bytes(data, offsets, ordered(Concatenation.joinNulls(pieces, rows)));
+    }
+
+    private boolean @Nullable [] ordered(boolean @Nullable [] nulls) {
+        if (nulls == null) {
+            return null;
+        }
+        boolean[] moved = new boolean[rows];
+        move(nulls, destinations, rows, moved);
+        return moved;
+    }
+
+    private void moveLengths(int[] offsets, int firstRow, int count, int[] target) {
+        for (int i = 0; i < count; i++) {
+            target[destinations[firstRow + i] + 1] = offsets[i + 1] - offsets[i];
+        }
+    }
+
+    private static long addUp(int[] lengths, int rows) {
+        long sum = 0;
+        for (int i = 1; i <= rows; i++) {
+            sum += lengths[i];
+            lengths[i] = (int) sum;
+        }
+        return sum;
+    }
+
+    private void moveStrings(Bytes source, int firstRow, int count, byte[] target, int[] targetOffsets) {
+        byte[] data = source.data();
+        int[] offsets = source.offsets();
+        for (int i = 0; i < count; i++) {
+            int from = offsets[i];
+            int length = offsets[i + 1] - from;
+            int to = targetOffsets[destinations[firstRow + i]];
+            if (length >= Long.BYTES && length <= 2 * Long.BYTES) {
+                Memory.putLong(target, to, Memory.getLong(data, from));
+                Memory.putLong(target, to + length - Long.BYTES, Memory.getLong(data, from + length - Long.BYTES));
+            } else {
+                System.arraycopy(data, from, target, to, length);
+            }
+        }
+    }
+
+    private static void move(boolean[] source, int[] destinations, int count, boolean[] target) {
+        for (int i = 0; i < count; i++) {
+            target[destinations[i]] = source[i];
+        }
+    }
+
+    private static void move(int[] source, int[] destinations, int count, int[] target) {
+        for (int i = 0; i < count; i++) {
             target[destinations[i]] = source[i];
         }
     }

@@ -30,6 +30,32 @@ public final class Values {
         return order;
     }
 
+    /** For each value, which is not nested, a number that never falls as the values rise. Those of NULLs mean nothing. */
+    public static long[] prefixes(Vector vector, int rows) {
+        if (vector instanceof Longs longs) {
+            return longs.values();
+        }
+        long[] prefixes = new long[rows];
+        if (vector instanceof Wides(long[] low, long[] high, boolean[] _)) {
+            for (int row = 0; row < rows; row++) {
+                prefixes[row] = high[row] == low[row] >> 63 ? low[row] : Long.MAX_VALUE ^ (high[row] >> 63);
+            }
+        } else if (vector instanceof Dictionary coded && coded.size() <= rows) {
+            Vectors.gather(prefixes(coded.words(), coded.size()), coded.codes(), rows, prefixes);
+        } else {
+            Bytes texts = Vectors.plain(vector, rows);
+            int[] offsets = texts.offsets();
+            for (int row = 0; row < rows; row++) {
+                int length = offsets[row + 1] - offsets[row];
+                long first = length < Long.BYTES
+                        ? Memory.getPartialLong(texts.data(), offsets[row], length)
+                        : Memory.getLong(texts.data(), offsets[row]);
+                prefixes[row] = Long.reverseBytes(first) ^ Long.MIN_VALUE;
+            }
+        }
+        return prefixes;
+    }
+
     private static int compareAny(Vector left, int leftRow, Vector right, int rightRow) {
         return switch (left) {
             case Longs a -> {

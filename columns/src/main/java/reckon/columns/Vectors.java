@@ -19,6 +19,8 @@ import reckon.plan.Type;
 public final class Vectors {
     private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
+    private static final boolean[] NO_NULLS = new boolean[1024];
+
     private Vectors() {}
 
     /** The rows at the first {@code count} positions, which may repeat. */
@@ -67,6 +69,21 @@ public final class Vectors {
         };
     }
 
+    static Longs gatherOrNull(Longs vector, int[] positions, int count, long[] result) {
+        long[] values = vector.values();
+        boolean[] own = vector.nulls();
+        boolean[] nulls = new boolean[count];
+        for (int i = 0; i < count; i++) {
+            int absent = positions[i] >> 31;
+            result[i] = values[positions[i] & ~absent] & ~absent;
+            nulls[i] = absent < 0;
+        }
+        for (int i = 0; own != null && i < count; i++) {
+            nulls[i] |= own[Math.max(0, positions[i])];
+        }
+        return new Longs(result, nullsIfAny(nulls));
+    }
+
     private static long[] gatherOrZero(long[] values, int[] positions, boolean[] nulls) {
         long[] result = new long[nulls.length];
         for (int i = 0; i < result.length; i++) {
@@ -76,7 +93,10 @@ public final class Vectors {
     }
 
     private static long[] gather(long[] values, int[] positions, int count) {
-        long[] result = new long[count];
+        return gather(values, positions, count, new long[count]);
+    }
+
+    static long[] gather(long[] values, int[] positions, int count, long[] result) {
         for (int i = 0; i < count; i++) {
             result[i] = values[positions[i]];
         }
@@ -84,7 +104,10 @@ public final class Vectors {
     }
 
     static int[] gather(int[] values, int[] positions, int count) {
-        int[] result = new int[count];
+        return gather(values, positions, count, new int[count]);
+    }
+
+    static int[] gather(int[] values, int[] positions, int count, int[] result) {
         for (int i = 0; i < count; i++) {
             result[i] = values[positions[i]];
         }
@@ -102,10 +125,30 @@ public final class Vectors {
         return nullsIfAny(result);
     }
 
+    static long[] widen(int[] values, int count, long[] result) {
+        for (int i = 0; i < count; i++) {
+            result[i] = values[i];
+        }
+        return result;
+    }
+
+    static int[] narrow(long[] values, int count, int[] result) {
+        for (int i = 0; i < count; i++) {
+            result[i] = (int) values[i];
+        }
+        return result;
+    }
+
+    /** The compiler turns this into no instruction, where a choice between other numbers may become a branch. */
+    public static int bit(boolean flag) {
+        return flag ? 1 : 0;
+    }
+
     /** Operators have quicker loops for a vector that is known to have no NULL. */
     static boolean @Nullable [] nullsIfAny(boolean @Nullable [] nulls) {
-        for (int i = 0; nulls != null && i < nulls.length; i++) {
-            if (nulls[i]) {
+        for (int from = 0; nulls != null && from < nulls.length; from += NO_NULLS.length) {
+            int count = Math.min(NO_NULLS.length, nulls.length - from);
+            if (!Arrays.equals(nulls, from, from + count, NO_NULLS, 0, count)) {
                 return nulls;
             }
         }
@@ -188,6 +231,11 @@ public final class Vectors {
     /** A constant: one row, {@code count} times. */
     public static Vector repeat(Vector vector, int row, int count) {
         Vector one = slice(vector, row, 1);
+        if (one instanceof Longs number && !number.isNull(0)) {
+            long[] values = new long[count];
+            Arrays.fill(values, number.values()[0]);
+            return new Longs(values, null);
+        }
         return one instanceof Bytes word && !word.isNull(0)
                 ? new Dictionary(new int[count], new Bytes(word.data(), word.offsets(), null), 1, null)
                 : gather(one, new int[count], count);
@@ -279,7 +327,8 @@ public final class Vectors {
         return headerBytes + valueBytes + (vector.nulls() == null ? 0 : rows);
     }
 
-    static int arrayLength(long length) {
+    /** Fails for memory if no array can be so long. */
+    public static int arrayLength(long length) {
         if (length > MAX_ARRAY_LENGTH - Memory.SHORT_COPY_BYTES) {
             throw new ReckonException(ReckonException.Kind.MEMORY, "One column of one task needs more than 2 GB");
         }

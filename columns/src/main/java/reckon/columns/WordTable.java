@@ -5,6 +5,9 @@ import reckon.columns.Vector.Bytes;
 
 /** Numbers distinct strings from zero, in the order in which it meets them. */
 public final class WordTable {
+    private static final int FEW_WORDS = 1 << 10;
+    private static final int MOST_CODED_WORDS = 1 << 13;
+
     /** A code plus one, or zero where free. */
     private int[] slots = new int[64];
 
@@ -12,6 +15,23 @@ public final class WordTable {
     private int[] offsets = new int[17];
     private byte[] data = new byte[256];
     private int size;
+
+    /** The column with a dictionary, if it has texts that are few, or repeat and are not many. Else it gives up early. */
+    public static Vector coded(Vector column, int rows) {
+        if (!(column instanceof Bytes texts) || rows == 0) {
+            return column;
+        }
+        WordTable table = new WordTable();
+        int[] codes = new int[rows];
+        for (int row = 0; row < rows; row++) {
+            codes[row] = table.codeOf(texts, row);
+            if (table.size > Math.clamp(rows / 4, FEW_WORDS, MOST_CODED_WORDS)
+                    || (row == FEW_WORDS && table.size > row)) {
+                return column;
+            }
+        }
+        return new Vector.Dictionary(codes, table.words(), table.size, texts.nulls());
+    }
 
     public int size() {
         return size;

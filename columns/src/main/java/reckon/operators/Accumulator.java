@@ -1,177 +1,103 @@
 package reckon.operators;
 
-import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Averages;
+import reckon.columns.Batch;
 import reckon.columns.Vector;
 import reckon.columns.Vector.Longs;
-import reckon.columns.Vector.Wides;
 import reckon.columns.Vectors;
 import reckon.plan.AggregateCall;
+import reckon.plan.Average;
 import reckon.plan.Expr;
-import reckon.plan.ReckonException;
+import reckon.plan.Lists;
+import reckon.plan.Statistic;
 import reckon.plan.Type;
 
-/** One aggregate of one column, for each group. It counts only NULLs, since all aggregates share the count of rows. */
-final class Accumulator {
-    enum Kind {
-        COUNT,
-        SUM,
-        MIN,
-        MAX
-    }
+/** One aggregate call's state for each group. It meets only the rows that pass its filter and have no NULL argument. */
+interface Accumulator {
+    void reserve(int capacity);
 
-    private static final long[] UNUSED = {};
-    private static final BigInteger LEAST_OF_39_DIGITS = BigInteger.TEN.pow(38);
-    /** A sum whose upper half is nearer to zero than this has fewer digits. */
-    private static final long SAFE_HIGH = 1L << 62;
+    /** @param groups each row's group, below the capacity that was reserved */
+    void add(Batch arguments, int[] groups);
 
-    private final Kind kind;
-    private final Type result;
-    private long[] low = UNUSED;
-    private long[] high = UNUSED;
-    private long[] nullCounts = UNUSED;
+    /** @param counts the rows that it has met, of each group from {@code from} on */
+    Vector results(int from, long[] counts);
 
-    Accumulator(Kind kind, Type result) {
-        this.kind = kind;
-        this.result = result;
-    }
+    long sizeInBytes();
 
     /** Empty for a call that is left to DuckDB. */
-    static Optional<Kind> kindOf(AggregateCall call) {
-        if (call.arguments().size() != 1 || !(call.arguments().getFirst() instanceof Expr.Ref argument)) {
+    static Optional<Supplier<Accumulator>> of(AggregateCall call) {
+        List<Type> types = Lists.map(call.arguments(), Expr::type);
+        Type result = call.result().type();
+        if (!call.orderBy().isEmpty() || call.distinct()) {
+            return FirstValues.of(call);
+        }
+        Optional<Statistic.Exact> exact = Statistic.Exact.of(call);
+        if (exact.isPresent()) {
+            return Optional.of(() -> new StatisticStates(exact.get()));
+        }
+        if (call.function().equals("count_star")) {
+            return Optional.of(Count::new);
+        }
+        if (types.size() != 1) {
             return Optional.empty();
         }
-        Type type = argument.type();
-        boolean ordered = !Vectors.isWide(type)
-                && (type.isExact()
-                        || List.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ)
-                                .contains(type.kind()));
-        Type result = call.result().type();
+        Type type = types.getFirst();
         return switch (call.function()) {
-            case "count" ->
-                Optional.of(Kind.COUNT).filter(_ -> type.children().isEmpty() && result.equals(Type.BIGINT));
-            case "sum" ->
-                Optional.of(Kind.SUM)
-                        .filter(_ -> type.isExact() && Vectors.isWide(result) && result.scale() == type.scale());
-            case "min" -> Optional.of(Kind.MIN).filter(_ -> ordered && result.equals(type));
-            case "max" -> Optional.of(Kind.MAX).filter(_ -> ordered && result.equals(type));
+            case "count" -> when(type.children().isEmpty() && result.equals(Type.BIGINT), Count::new);
+            case "sum" -> when(Sums.suits(type, result), () -> new Sums(result, null));
+            case "count_if", "countif" ->
+                when(type.equals(Type.BOOLEAN) && result.equals(Type.HUGEINT), () -> new Sums(result, null));
+            case "avg", "mean" -> when(Average.is(call) && Averages.supports(type), () -> new Sums(Type.HUGEINT, type));
+            case "min", "bool_and" -> Extremes.of(type, false).filter(_ -> result.equals(type));
+            case "max", "bool_or" -> Extremes.of(type, true).filter(_ -> result.equals(type));
             default -> Optional.empty();
         };
     }
 
-    void reserve(int capacity) {
-        int before = low.length;
-        if (kind != Kind.COUNT && capacity > before) {
-            low = Arrays.copyOf(low, capacity);
-            if (kind == Kind.SUM) {
-                high = Arrays.copyOf(high, capacity);
-            } else {
-                Arrays.fill(low, before, capacity, kind == Kind.MIN ? Long.MAX_VALUE : Long.MIN_VALUE);
-            }
+    /** The same, or one that grows with the rows of its groups, so that those must fit. */
+    static Optional<Supplier<Accumulator>> ofHeld(AggregateCall call) {
+        if (call.distinct() && call.function().equals("count") && call.orderBy().isEmpty()) {
+            Type type = call.arguments().getFirst().type();
+            return when(type.children().isEmpty(), () -> new DistinctCounts(type));
         }
+        return of(call).or(() -> HeldQuantiles.of(call));
     }
 
-    /** @param groups each row's group, below the capacity that was reserved */
-    void add(Vector values, int[] groups, int capacity) {
-        boolean[] nulls = values.nulls();
-        if (nulls != null) {
-            nullCounts = nullCounts.length < capacity ? Arrays.copyOf(nullCounts, capacity) : nullCounts;
-            for (int row = 0; row < groups.length; row++) {
-                nullCounts[groups[row]] += nulls[row] ? 1 : 0;
-            }
+    static Vector asColumn(int[] groups) {
+        long[] values = new long[groups.length];
+        for (int row = 0; row < values.length; row++) {
+            values[row] = groups[row];
         }
-        switch (kind) {
-            case COUNT -> {}
-            case SUM -> {
-                if (values instanceof Wides wides) {
-                    addWides(wides.low(), wides.high(), groups);
-                } else {
-                    addLongs(((Longs) values).values(), groups);
-                }
-            }
-            case MIN, MAX -> keepExtremes((Longs) values, groups);
-        }
+        return new Longs(values, null);
     }
 
-    /** The carry and the sign's extension cancel unless the lower half changes its sign. */
-    private void addLongs(long[] values, int[] groups) {
-        long[] lows = low;
-        for (int row = 0; row < groups.length; row++) {
-            int group = groups[row];
-            long before = lows[group];
-            long sum = before + values[row];
-            lows[group] = sum;
-            if ((before ^ sum) < 0) {
-                high[group] += (values[row] >> 63) + carry(before, sum);
-            }
-        }
+    private static Optional<Supplier<Accumulator>> when(boolean suits, Supplier<Accumulator> accumulator) {
+        return Optional.of(accumulator).filter(_ -> suits);
     }
 
-    private void addWides(long[] lows, long[] highs, int[] groups) {
-        for (int row = 0; row < groups.length; row++) {
-            int group = groups[row];
-            long sum = low[group] + lows[row];
-            long upper = high[group] + highs[row] + carry(low[group], sum);
-            if (((high[group] ^ upper) & (highs[row] ^ upper)) < 0) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA, "Overflow in a sum, which needs more than 128 bits");
-            }
-            low[group] = sum;
-            high[group] = upper;
-        }
+    static boolean @Nullable [] nullsOf(long[] counts) {
+        return Vectors.nullsWhere(counts.length, i -> counts[i] == 0);
     }
 
-    private static long carry(long before, long sum) {
-        return Long.compareUnsigned(sum, before) < 0 ? 1 : 0;
-    }
+    record Count() implements Accumulator {
+        @Override
+        public void reserve(int capacity) {}
 
-    private void keepExtremes(Longs vector, int[] groups) {
-        long[] values = vector.values();
-        for (int row = 0; row < groups.length; row++) {
-            if (!vector.isNull(row)) {
-                long before = low[groups[row]];
-                low[groups[row]] = kind == Kind.MIN ? Math.min(before, values[row]) : Math.max(before, values[row]);
-            }
-        }
-    }
+        @Override
+        public void add(Batch arguments, int[] groups) {}
 
-    /** @param rows of each group from {@code from} on */
-    Vector results(int from, long[] rows) {
-        long[] counts = rows.clone();
-        for (int i = 0; i < Math.min(counts.length, nullCounts.length - from); i++) {
-            counts[i] -= nullCounts[from + i];
-        }
-        if (kind == Kind.COUNT) {
+        @Override
+        public Vector results(int from, long[] counts) {
             return new Longs(counts, null);
         }
-        if (kind == Kind.SUM && result.kind() == Type.Kind.DECIMAL) {
-            for (int group = from; group < from + counts.length; group++) {
-                checkDigits(group);
-            }
-        }
-        long[] values = new long[counts.length];
-        Arrays.setAll(values, i -> counts[i] == 0 ? 0 : low[from + i]);
-        boolean[] nulls = Vectors.nullsWhere(counts.length, i -> counts[i] == 0);
-        return kind == Kind.SUM
-                ? new Wides(values, Arrays.copyOfRange(high, from, from + counts.length), nulls)
-                : new Longs(values, nulls);
-    }
 
-    private void checkDigits(int group) {
-        if (high[group] > -SAFE_HIGH && high[group] < SAFE_HIGH) {
-            return;
+        @Override
+        public long sizeInBytes() {
+            return 0;
         }
-        BigInteger sum = BigInteger.valueOf(high[group])
-                .shiftLeft(Long.SIZE)
-                .add(new BigInteger(Long.toUnsignedString(low[group])));
-        if (sum.abs().compareTo(LEAST_OF_39_DIGITS) >= 0) {
-            throw new ReckonException(ReckonException.Kind.DATA, "Overflow in a sum, which needs more than 38 digits");
-        }
-    }
-
-    long sizeInBytes() {
-        return Long.BYTES * ((long) low.length + high.length + nullCounts.length);
     }
 }

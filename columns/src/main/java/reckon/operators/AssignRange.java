@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.plan.Column;
 import reckon.plan.Rel;
@@ -15,7 +16,7 @@ import reckon.plan.SortKey;
 public final class AssignRange {
     private final Ordering ordering;
     private final int columnCount;
-    private final Vector[] cuts;
+    private final Keys cuts;
     private final int cutCount;
 
     /** For each cut, the next one that differs from it in the first column. */
@@ -33,34 +34,36 @@ public final class AssignRange {
         Ordering cutOrdering = new Ordering(rel.order(), columns);
         cutCount = unsorted.rows();
         int[] order = Sorter.sort(cutOrdering, cutOrdering.keysOf(unsorted), cutCount);
-        cuts = cutOrdering.keysOf(Batches.gather(unsorted, order, cutCount));
+        cuts = new Keys(cutOrdering, Batches.gather(unsorted, order, cutCount));
         endsOfEqualFirst = new int[cutCount];
         for (int cut = cutCount - 1; cut >= 0; cut--) {
-            boolean repeats =
-                    cut + 1 < cutCount && ordering.compare(cuts, cut, cuts, cut + 1, 0, Math.min(1, columnCount)) == 0;
+            boolean repeats = cut + 1 < cutCount && cuts.compare(cut, cuts, cut + 1, 0, Math.min(1, columnCount)) == 0;
             endsOfEqualFirst[cut] = repeats ? endsOfEqualFirst[cut + 1] : cut + 1;
         }
         firstColumn = cutCount > 0 && hasPlainNumbers(cuts, 0)
-                ? new CutIndex(((Vector.Longs) cuts[0]).values(), cutCount, ordering.isDescending(0))
+                ? new CutIndex(((Vector.Longs) cuts.get(0)).values(), cutCount, ordering.isDescending(0))
                 : null;
     }
 
     public Batch apply(Batch batch) {
-        Vector[] keys = ordering.keysOf(batch);
         long[] ranges = new long[batch.rows()];
-        if (firstColumn != null && hasPlainNumbers(keys, 0)) {
-            searchByFirstColumn(firstColumn, ((Vector.Longs) keys[0]).values(), keys, ranges);
-        } else {
-            Arrays.setAll(ranges, row -> search(keys, row, 0, cutCount, 0));
+        try (Scratch scratch = Scratch.open()) {
+            Keys keys = new Keys(ordering, scratch.view(batch));
+            if (firstColumn != null && hasPlainNumbers(keys, 0)) {
+                searchByFirstColumn(firstColumn, keys, ranges, scratch);
+            } else {
+                Arrays.setAll(ranges, row -> search(keys, row, 0, cutCount, 0));
+            }
         }
         return Batches.extend(batch, List.of(new Vector.Longs(ranges, null)));
     }
 
     /** Most rows differ from every cut in their first column, and need no other. */
-    private void searchByFirstColumn(CutIndex index, long[] values, Vector[] keys, long[] ranges) {
-        int[] before = index.cutsBefore(values, ranges.length);
-        long[] firstCuts = ((Vector.Longs) cuts[0]).values();
-        int[] tied = new int[ranges.length];
+    private void searchByFirstColumn(CutIndex index, Keys keys, long[] ranges, Scratch scratch) {
+        long[] values = ((Vector.Longs) keys.get(0)).values();
+        int[] before = index.cutsBefore(values, ranges.length, scratch.ints(ranges.length));
+        long[] firstCuts = ((Vector.Longs) cuts.get(0)).values();
+        int[] tied = scratch.ints(ranges.length);
         int ties = 0;
         for (int row = 0; row < ranges.length; row++) {
             ranges[row] = before[row];
@@ -75,13 +78,13 @@ public final class AssignRange {
     }
 
     /** A key with many rows ties with many cuts, and the second column mostly decides. */
-    private int searchTied(Vector[] keys, int row, int fromCut, int toCut) {
+    private int searchTied(Keys keys, int row, int fromCut, int toCut) {
         if (!hasPlainNumbers(cuts, 1) || !hasPlainNumbers(keys, 1)) {
             return search(keys, row, fromCut, toCut, 1);
         }
-        long[] seconds = ((Vector.Longs) cuts[1]).values();
+        long[] seconds = ((Vector.Longs) cuts.get(1)).values();
         long flip = ordering.isDescending(1) ? -1 : 0;
-        long value = ((Vector.Longs) keys[1]).values()[row];
+        long value = ((Vector.Longs) keys.get(1)).values()[row];
         int cut = fromCut;
         for (int length = toCut - fromCut; length > 1; length -= length >>> 1) {
             cut += (length >>> 1) & CutIndex.below(seconds[cut + (length >>> 1) - 1] ^ flip, value ^ flip);
@@ -91,16 +94,16 @@ public final class AssignRange {
                 : cut - CutIndex.below(seconds[cut] ^ flip, value ^ flip);
     }
 
-    private boolean hasPlainNumbers(Vector[] keys, int column) {
-        return column < columnCount && keys[column] instanceof Vector.Longs longs && longs.nulls() == null;
+    private boolean hasPlainNumbers(Keys keys, int column) {
+        return column < columnCount && keys.get(column) instanceof Vector.Longs longs && longs.nulls() == null;
     }
 
-    private int search(Vector[] keys, int row, int fromCut, int toCut, int fromColumn) {
+    private int search(Keys keys, int row, int fromCut, int toCut, int fromColumn) {
         int low = fromCut;
         int high = toCut;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (ordering.compare(cuts, middle, keys, row, fromColumn, columnCount) <= 0) {
+            if (cuts.compare(middle, keys, row, fromColumn, columnCount) <= 0) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -99,15 +99,11 @@ final class BestRows {
         Batch batch = pending.take();
         heldBytes += Batches.sizeInBytes(batch) + batch.rows();
         for (int from = 0; from < batch.rows(); from += MAX_CHUNK_ROWS) {
-            var _ = absorb(Batches.slice(batch, from, Math.min(MAX_CHUNK_ROWS, batch.rows() - from)));
+            absorb(Batches.slice(batch, from, Math.min(MAX_CHUNK_ROWS, batch.rows() - from)));
         }
     }
 
-    /**
-     * In place of {@link #add} and {@link #finish}, for a caller that holds the rows itself. It takes up to {@link
-     * #MAX_CHUNK_ROWS}, and returns which of them have lost, to which later calls add.
-     */
-    boolean[] absorb(Batch batch) {
+    private void absorb(Batch batch) {
         if (chunks.size() == MAX_CHUNKS) {
             throw new ReckonException(ReckonException.Kind.MEMORY, "One task cannot hold " + heldRows + " rows");
         }
@@ -124,7 +120,6 @@ final class BestRows {
         for (int from = 0; from < hashes.length; from += HashSlots.PREFETCHED_ROWS) {
             insert(chunk, firstName, hashes, from, Math.min(hashes.length, from + HashSlots.PREFETCHED_ROWS));
         }
-        return chunk.lost();
     }
 
     private void make(Chunk chunk, int column) {

@@ -45,13 +45,12 @@ final class CutIndex {
         }
     }
 
-    int[] cutsBefore(long[] values, int rows) {
-        int[] before = new int[rows];
+    int[] cutsBefore(long[] values, int rows, int[] before) {
         for (int row = 0; row < rows; row++) {
             before[row] = firstInBucket[bucketOf(values[row] ^ flip)];
         }
         for (int step = firstStep; step > 0; step >>>= 1) {
-            narrow(values, step, before);
+            narrow(values, rows, step, before);
         }
         for (int row = 0; row < rows; row++) {
             before[row] = counts[before[row]];
@@ -64,8 +63,8 @@ final class CutIndex {
     }
 
     /** One step of a binary search for all rows. It has no branch, and no row waits for another. */
-    private void narrow(long[] values, int step, int[] before) {
-        for (int row = 0; row < before.length; row++) {
+    private void narrow(long[] values, int rows, int step, int[] before) {
+        for (int row = 0; row < rows; row++) {
             before[row] += step & below(distinct[before[row] + step - 1], values[row] ^ flip);
         }
     }

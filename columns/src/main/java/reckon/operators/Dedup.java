@@ -2,6 +2,7 @@ package reckon.operators;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +13,14 @@ import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Deferred;
 import reckon.columns.Hashes;
+import reckon.columns.Scratch;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 
 /**
  * Keeps the first row of each key. Most keys usually have one row, so it holds the rows as they came, with a hash of each
- * key, and reads no other column. At the end a row whose hash is alone has won, and only the rest go to {@link BestRows}. Once
- * many keys are seen to repeat, all rows go there, which drops the losers as they come.
+ * key, and reads no other column. At the end a row whose hash is alone has won, and only the rest go to {@link Rivals}. Once
+ * many keys are seen to repeat, all rows go to {@link BestRows}, which drops the losers as they come.
  */
 public final class Dedup implements BlockingOperator {
     private static final int MIN_CHUNK_ROWS = 1024;
@@ -32,23 +34,28 @@ public final class Dedup implements BlockingOperator {
     /** The hash, the filters, and a table of twice as many slots as rows, in case that all keys repeat. */
     private static final int BYTES_PER_ROW = Integer.BYTES + Repeats.BYTES_PER_ROW + 2 * Long.BYTES;
 
-    private record Chunk(Batch rows, int[] hashes) {}
-
-    /** @param lost for each of the rows that have, or seem to have, a rival */
-    private record Judged(Batch rows, int[] contested, boolean[] lost) {
-        Batch winners() {
-            int[] positions = new int[rows.rows()];
-            int count = 0;
-            int row = 0;
-            for (int i = 0; i <= contested.length; i++) {
-                if (i == contested.length || lost[i]) {
-                    for (int end = i == contested.length ? positions.length : contested[i]; row < end; row++) {
-                        positions[count++] = row;
-                    }
-                    row++;
-                }
+    private record Chunk(Batch rows, int[] hashes) {
+        void copyHashes(int[] positions, int[] target, int at) {
+            for (int i = 0; i < positions.length; i++) {
+                target[at + i] = hashes[positions[i]];
             }
-            return Deferred.select(rows, positions, count);
+        }
+    }
+
+    /** @param losers ascending */
+    private record Judged(Batch rows, int[] losers) {
+        Batch winners() {
+            int[] positions = new int[rows.rows() - losers.length];
+            for (int i = 0; i <= losers.length; i++) {
+                fill(positions, i == 0 ? 0 : losers[i - 1] + 1, i == losers.length ? rows.rows() : losers[i], i);
+            }
+            return Deferred.select(rows, positions, positions.length);
+        }
+
+        private static void fill(int[] positions, int from, int to, int skipped) {
+            for (int row = from; row < to; row++) {
+                positions[row - skipped] = row;
+            }
         }
     }
 
@@ -69,7 +76,7 @@ public final class Dedup implements BlockingOperator {
     public void add(Batch batch) {
         if (best != null) {
             best.add(batch);
-        } else if (batch.rows() >= MIN_CHUNK_ROWS && Deferred.staysUnmade(batch)) {
+        } else if (batch.rows() >= MIN_CHUNK_ROWS && batch.vectors() instanceof Deferred) {
             hold(batch);
         } else {
             pending.add(batch);
@@ -95,14 +102,14 @@ public final class Dedup implements BlockingOperator {
     }
 
     private void holdChunk(Batch batch) {
-        long[] full = Hashes.ofRows(keys.of(batch));
-        int[] hashes = new int[full.length];
-        for (int row = 0; row < full.length; row++) {
-            hashes[row] = (int) full[row];
+        Batch held = Deferred.toReread(batch);
+        int[] hashes;
+        try (Scratch scratch = Scratch.open()) {
+            hashes = Hashes.tagsOf(keys.of(scratch.view(held)));
         }
-        chunks.add(new Chunk(Deferred.toHold(batch), hashes));
+        chunks.add(new Chunk(held, hashes));
         heldBytes +=
-                Math.max(Deferred.heldBytes(batch), Deferred.madeBytes(batch)) + (long) BYTES_PER_ROW * full.length;
+                Math.max(Deferred.heldBytes(held), Deferred.madeBytes(held)) + (long) BYTES_PER_ROW * hashes.length;
     }
 
     private void look() {
@@ -156,17 +163,31 @@ public final class Dedup implements BlockingOperator {
         if (contestedRows > MOST_REPEATED * rows) {
             return compareAll(left).finish();
         }
-        BestRows rivals = new BestRows(rel);
-        Queue<Judged> judged = new ArrayDeque<>();
-        while (!left.isEmpty()) {
-            Chunk chunk = left.remove();
-            int[] contested = contests.remove();
-            boolean[] lost = contested.length == 0
-                    ? new boolean[0]
-                    : rivals.absorb(Deferred.select(chunk.rows(), contested, contested.length));
-            judged.add(new Judged(chunk.rows(), contested, lost));
-        }
+        Queue<Judged> judged = judge(List.copyOf(left), List.copyOf(contests));
         return Batches.coalesce(() -> judged.isEmpty() ? null : judged.remove().winners(), MIN_CHUNK_ROWS / 2);
+    }
+
+    /** @param contests for each chunk, the rows that have, or seem to have, a rival */
+    private Queue<Judged> judge(List<Chunk> all, List<int[]> contests) {
+        List<Batch> rivals = new ArrayList<>();
+        int[] tags = new int[contests.stream().mapToInt(rows -> rows.length).sum()];
+        for (int i = 0, at = 0; i < all.size(); at += contests.get(i++).length) {
+            rivals.add(Deferred.select(all.get(i).rows(), contests.get(i), contests.get(i).length));
+            all.get(i).copyHashes(contests.get(i), tags, at);
+        }
+        boolean[] lost = Rivals.losers(rel, rivals, tags);
+        Queue<Judged> judged = new ArrayDeque<>();
+        int next = 0;
+        for (int i = 0; i < all.size(); i++) {
+            int[] losers = contests.get(i);
+            int count = 0;
+            for (int row : losers) {
+                losers[count] = row;
+                count += lost[next++] ? 1 : 0;
+            }
+            judged.add(new Judged(all.get(i).rows(), Arrays.copyOf(losers, count)));
+        }
+        return judged;
     }
 
     @Override

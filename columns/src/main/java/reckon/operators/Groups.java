@@ -3,44 +3,39 @@ package reckon.operators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.HashSlots;
 import reckon.columns.Hashes;
+import reckon.columns.KeyRuns;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
-import reckon.columns.Vector.Longs;
-import reckon.columns.Vector.Wides;
 import reckon.columns.Vectors;
 import reckon.plan.Type;
 
 /**
- * Numbers distinct keys from zero. A key is held as some parts of 64 bits: one for a number or a string, two for a wide
- * number, and, once a NULL has come, one more with a bit for each NULL column. Without columns there is one key.
+ * Numbers distinct keys from zero. A row is first taken for the group that has its hash's tag, and then the keys are
+ * compared a column at a time, so that the reads of many rows overlap. Without columns there is one key.
  */
 final class Groups {
-    static final int MAX_COLUMNS = Long.SIZE;
+    private static final int LEAST_MEAN_RUN = 2;
 
-    private final List<Type> types;
-    private final @Nullable KeyWords[] words;
-    private final int valueParts;
+    private final KeyCodes codes;
+    private final HeldKeys[] columns;
+    /** By column, once it has had a NULL. */
+    private final boolean[] @Nullable [] nulls;
+
     private final HashSlots slots = new HashSlots();
-
-    /** By part, then by group. */
-    private long[][] held;
-
     private int capacity = 1;
     private int size;
 
     Groups(List<Type> types) {
-        this.types = types;
-        words = new KeyWords[types.size()];
-        for (int column = 0; column < words.length; column++) {
-            Type.Kind kind = types.get(column).kind();
-            words[column] = kind == Type.Kind.VARCHAR || kind == Type.Kind.BLOB ? new KeyWords() : null;
-        }
-        valueParts = types.size() + (int) types.stream().filter(Vectors::isWide).count();
-        held = new long[valueParts][capacity];
+        columns = types.stream().map(HeldKeys::of).toArray(HeldKeys[]::new);
+        nulls = new boolean[columns.length][];
+        codes = new KeyCodes(columns.length);
         size = types.isEmpty() ? 1 : 0;
+        Arrays.stream(columns).forEach(column -> column.reserve(capacity));
     }
 
     int size() {
@@ -54,137 +49,125 @@ final class Groups {
 
     /** @param adds whether a new key gets a number; otherwise it gets {@link HashSlots#FREE} */
     int[] numbersOf(Batch keys, boolean adds) {
-        int[] groups = new int[keys.rows()];
-        if (types.isEmpty()) {
-            return groups;
+        if (columns.length == 0) {
+            return new int[keys.rows()];
         }
-        long[][] parts = partsOf(keys, adds);
-        long[] hashes = Hashes.ofRows(new Batch(
-                keys.rows(),
-                Arrays.stream(parts, 0, valueParts)
-                        .<Vector>map(part -> new Longs(part, null))
-                        .toList()));
+        return codes.find(keys, size, unknown -> KeyRuns.find(unknown, LEAST_MEAN_RUN, some -> lookUp(some, adds)));
+    }
+
+    private int[] lookUp(Batch keys, boolean adds) {
+        try (Scratch scratch = Scratch.open()) {
+            return lookUp(keys, adds, scratch);
+        }
+    }
+
+    private int[] lookUp(Batch keys, boolean adds, Scratch scratch) {
+        Vector[] hashed = new Vector[columns.length];
+        Arrays.setAll(hashed, column -> columns[column].meet(keys.vector(column), keys.rows()));
+        long[] hashes = Hashes.ofRows(new Batch(keys.rows(), Arrays.asList(hashed)), scratch);
+        int[] groups = new int[keys.rows()];
+        slots.findAll(hashes, groups.length, groups);
+        int[] newRows = new int[HashSlots.PREFETCHED_ROWS];
         for (int from = 0; from < groups.length; from += HashSlots.PREFETCHED_ROWS) {
             int to = Math.min(groups.length, from + HashSlots.PREFETCHED_ROWS);
-            reserve(size + to - from);
-            slots.prefetch(hashes, from, to);
-            find(parts, hashes, from, to, adds, groups);
+            int count = adds ? addByTag(hashes, from, to, groups, newRows) : 0;
+            if (count > 0) {
+                hold(keys, newRows, count);
+            }
+            // New groups hold their rows' keys, so a run of only those needs no check.
+            for (int row = count == to - from ? to : firstWrong(keys, groups, from, to);
+                    row < to;
+                    row = firstWrong(keys, groups, row + 1, to)) {
+                findByKey(keys, hashes[row], row, adds, groups);
+            }
         }
         return groups;
     }
 
-    private void find(long[][] parts, long[] hashes, int from, int to, boolean adds, int[] groups) {
-        long[] only = parts.length == 1 ? parts[0] : null;
+    /** For the rows whose tag no earlier batch had. Gives the count of those that begin a group. */
+    private int addByTag(long[] hashes, int from, int to, int[] groups, int[] newRows) {
+        slots.reserve((long) size + to - from);
+        int count = 0;
         for (int row = from; row < to; row++) {
-            row = only == null ? row : findKnown(only, hashes, row, to, groups);
-            if (row == to) {
-                return;
+            if (groups[row] == HashSlots.FREE) {
+                int slot = slots.find(hashes[row]);
+                if (slots.get(slot) == HashSlots.FREE) {
+                    slots.set(slot, hashes[row], size + count);
+                    newRows[count++] = row;
+                }
+                groups[row] = slots.get(slot);
             }
-            int slot = slots.find(hashes[row]);
-            int group = slots.get(slot);
-            while (group != HashSlots.FREE && !holds(group, parts, row)) {
-                slot = slots.findAfter(hashes[row], slot);
-                group = slots.get(slot);
+        }
+        return count;
+    }
+
+    /** For the rare row whose tag is also another key's. */
+    private void findByKey(Batch keys, long hash, int row, boolean adds, int[] groups) {
+        int slot = slots.find(hash);
+        groups[row] = slots.get(slot);
+        while (firstWrong(keys, groups, row, row + 1) == row) {
+            slot = slots.findAfter(hash, slot);
+            groups[row] = slots.get(slot);
+        }
+        if (groups[row] == HashSlots.FREE && adds) {
+            groups[row] = size;
+            slots.set(slot, hash, size);
+            hold(keys, new int[] {row}, 1);
+        }
+    }
+
+    private void hold(Batch keys, int[] rows, int count) {
+        if (size + count > capacity) {
+            capacity = 2 * Integer.highestOneBit(size + count - 1);
+            for (int column = 0; column < columns.length; column++) {
+                columns[column].reserve(capacity);
+                boolean[] held = nulls[column];
+                nulls[column] = held == null ? null : Arrays.copyOf(held, capacity);
             }
-            if (group == HashSlots.FREE && adds) {
-                group = size++;
-                slots.set(slot, hashes[row], group);
-                for (int part = 0; part < parts.length; part++) {
-                    held[part][group] = parts[part][row];
+        }
+        for (int column = 0; column < columns.length; column++) {
+            columns[column].hold(rows, count, size);
+            boolean[] met = keys.vector(column).nulls();
+            if (met != null) {
+                boolean[] held = Objects.requireNonNullElseGet(nulls[column], () -> new boolean[capacity]);
+                nulls[column] = held;
+                for (int i = 0; i < count; i++) {
+                    held[size + i] = met[rows[i]];
                 }
             }
-            groups[row] = group;
         }
+        size += count;
     }
 
-    /** The common case in a short loop: a key of one part that has a group. Returns the first other row. */
-    private int findKnown(long[] keys, long[] hashes, int from, int to, int[] groups) {
-        long[] known = held[0];
-        for (int row = from; row < to; row++) {
-            int group = slots.get(slots.find(hashes[row]));
-            if (group == HashSlots.FREE || known[group] != keys[row]) {
-                return row;
-            }
-            groups[row] = group;
-        }
-        return to;
-    }
-
-    private boolean holds(int group, long[][] parts, int row) {
-        long differences = held[0][group] ^ parts[0][row];
-        for (int part = 1; part < parts.length; part++) {
-            differences |= held[part][group] ^ parts[part][row];
-        }
-        return differences == 0;
-    }
-
-    private void reserve(int groups) {
-        slots.reserve(groups);
-        if (groups > capacity) {
-            capacity = Math.max(groups, 2 * capacity);
-            Arrays.setAll(held, part -> Arrays.copyOf(held[part], capacity));
-        }
-    }
-
-    private long[][] partsOf(Batch keys, boolean adds) {
-        List<long[]> parts = new ArrayList<>();
-        for (int column = 0; column < words.length; column++) {
-            Vector vector = keys.vector(column);
-            KeyWords strings = words[column];
-            if (strings != null) {
-                parts.add(strings.codesOf(vector, keys.rows(), adds));
-            } else if (vector instanceof Wides wides) {
-                parts.addAll(List.of(wides.low(), wides.high()));
-            } else {
-                parts.add(((Longs) vector).values());
-            }
-            if (vector.nulls() != null && held.length == valueParts) {
-                held = Arrays.copyOf(held, valueParts + 1);
-                held[valueParts] = new long[capacity];
+    private int firstWrong(Batch keys, int[] groups, int from, int to) {
+        int first = to;
+        for (int column = 0; column < columns.length; column++) {
+            first = columns[column].firstWrong(groups, from, first);
+            boolean[] met = keys.vector(column).nulls();
+            boolean[] held = nulls[column];
+            for (int row = from; (met != null || held != null) && row < first; row++) {
+                if (groups[row] >= 0 && (met != null && met[row]) != (held != null && held[groups[row]])) {
+                    first = row;
+                }
             }
         }
-        if (held.length > valueParts) {
-            parts.add(nullBitsOf(keys));
-        }
-        return parts.toArray(long[][]::new);
-    }
-
-    private static long[] nullBitsOf(Batch keys) {
-        long[] bits = new long[keys.rows()];
-        for (int column = 0; column < keys.vectors().size(); column++) {
-            boolean[] nulls = keys.vector(column).nulls();
-            for (int row = 0; nulls != null && row < bits.length; row++) {
-                bits[row] |= nulls[row] ? 1L << column : 0;
-            }
-        }
-        return bits;
+        return first;
     }
 
     List<Vector> keys(int from, int to) {
         List<Vector> keys = new ArrayList<>();
-        int part = 0;
-        for (int column = 0; column < words.length; column++) {
-            Longs values = new Longs(Arrays.copyOfRange(held[part++], from, to), nullsOf(column, from, to));
-            KeyWords strings = words[column];
-            if (Vectors.isWide(types.get(column))) {
-                keys.add(new Wides(values.values(), Arrays.copyOfRange(held[part++], from, to), values.nulls()));
-            } else {
-                keys.add(strings == null ? values : strings.stringsOf(values));
-            }
+        for (int column = 0; column < columns.length; column++) {
+            boolean[] held = nulls[column];
+            keys.add(columns[column].values(
+                    from, to, held == null ? null : Vectors.nullsWhere(to - from, row -> held[from + row])));
         }
         return keys;
     }
 
-    private boolean @Nullable [] nullsOf(int column, int from, int to) {
-        return held.length == valueParts
-                ? null
-                : Vectors.nullsWhere(to - from, row -> (held[valueParts][from + row] >>> column & 1) != 0);
-    }
-
     long sizeInBytes() {
-        long bytes = slots.sizeInBytes() + (long) Long.BYTES * capacity * held.length;
-        for (KeyWords strings : words) {
-            bytes += strings == null ? 0 : strings.sizeInBytes();
+        long bytes = slots.sizeInBytes() + codes.sizeInBytes();
+        for (int column = 0; column < columns.length; column++) {
+            bytes += columns[column].sizeInBytes() + (nulls[column] == null ? 0 : capacity);
         }
         return bytes;
     }

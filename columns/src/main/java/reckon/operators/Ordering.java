@@ -6,6 +6,7 @@ import java.util.List;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.Deferred;
 import reckon.columns.Values;
 import reckon.columns.Vector;
 import reckon.plan.Column;
@@ -61,8 +62,17 @@ final class Ordering {
     }
 
     Vector keyOf(Batch batch, int column) {
-        Vector vector = batch.vector(positions[column]);
-        return column < types.size() ? Canonical.of(types.get(column), vector, batch.rows()) : vector;
+        return keyOf(batch.vector(positions[column]), batch.rows(), column);
+    }
+
+    /** For some of the rows. */
+    Vector keyOf(Batch batch, int[] ascending, int column) {
+        Batch alone = Batches.pick(batch, new int[] {positions[column]});
+        return keyOf(Deferred.select(alone, ascending, ascending.length).vector(0), ascending.length, column);
+    }
+
+    private Vector keyOf(Vector vector, int rows, int column) {
+        return column < types.size() ? Canonical.of(types.get(column), vector, rows) : vector;
     }
 
     int size() {
@@ -78,13 +88,19 @@ final class Ordering {
     }
 
     int compare(Vector[] left, int leftRow, Vector[] right, int rightRow, int fromColumn, int toColumn) {
-        for (int column = fromColumn; column < toColumn; column++) {
-            int order = Values.compare(left[column], leftRow, right[column], rightRow);
-            if (order != 0) {
-                boolean byNull = left[column].isNull(leftRow) || right[column].isNull(rightRow);
-                return (byNull ? nullsFirst[column] : descending[column]) ? -order : order;
-            }
+        int order = 0;
+        for (int column = fromColumn; order == 0 && column < toColumn; column++) {
+            order = compare(column, left[column], leftRow, right[column], rightRow);
         }
-        return 0;
+        return order;
+    }
+
+    int compare(int column, Vector left, int leftRow, Vector right, int rightRow) {
+        int order = Values.compare(left, leftRow, right, rightRow);
+        if (order == 0) {
+            return 0;
+        }
+        boolean byNull = left.isNull(leftRow) || right.isNull(rightRow);
+        return (byNull ? nullsFirst[column] : descending[column]) ? -order : order;
     }
 }

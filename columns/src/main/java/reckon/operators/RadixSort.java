@@ -11,6 +11,9 @@ final class RadixSort {
 
     /** The bits below {@code lowBit} must ascend already, and those above the key must be zero. */
     static void sort(long[] values, long[] scratch, int from, int to, int lowBit, int keyBits) {
+        if (ascend(values, from, to)) {
+            return;
+        }
         if (to - from < MIN_ROWS) {
             Arrays.sort(values, from, to);
             return;
@@ -30,6 +33,16 @@ final class RadixSort {
         if (passes % 2 == 1) {
             System.arraycopy(scratch, from, values, from, to - from);
         }
+    }
+
+    /** As they do for a window that follows another with the same keys. */
+    private static boolean ascend(long[] values, int from, int to) {
+        for (int i = from + 1; i < to; i++) {
+            if (values[i] < values[i - 1]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static int[] starts(long[] values, int from, int to, int shift, int buckets) {

@@ -1,11 +1,14 @@
 package reckon.operators;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.Deferred;
 import reckon.columns.Hashes;
+import reckon.columns.Scratch;
 import reckon.plan.Rel;
 
 /**
@@ -31,6 +34,34 @@ public final class Sample {
 
     private static long thresholdOf(Rel.Sample rel) {
         return (long) (rel.fraction() * 0x1p53);
+    }
+
+    public int[] tagsOf(Batch batch) {
+        try (Scratch scratch = Scratch.open()) {
+            return Hashes.tagsOf(wholeRows.of(scratch.view(batch)));
+        }
+    }
+
+    /** Leaves out most of the rows that would not be taken. A row without a copy needs no counting to show that. */
+    public Batch candidates(Batch batch, int[] tags, Repeats repeats) {
+        int[] repeated = repeats.among(tags);
+        try (Scratch scratch = Scratch.open()) {
+            int[] rows = scratch.ints(tags.length);
+            int count = 0;
+            for (int row = 0, next = 0; row < tags.length; row++) {
+                if (next < repeated.length && repeated[next] == row) {
+                    next++;
+                    rows[count++] = row;
+                } else if (isTaken(tags[row], 0, threshold)) {
+                    rows[count++] = row;
+                }
+            }
+            return Deferred.select(batch, Arrays.copyOf(rows, count), count);
+        }
+    }
+
+    private static boolean isTaken(int tag, int earlierCopies, long threshold) {
+        return Hashes.mix((long) tag << Integer.SIZE | (earlierCopies + 1L)) >>> (Long.SIZE - 53) < threshold;
     }
 
     /** The most memory that it needs if it gets so many more rows. */
@@ -67,7 +98,7 @@ public final class Sample {
         int[] taken = new int[batch.rows()];
         int count = 0;
         for (int row = 0; row < hashes.length; row++) {
-            if (Hashes.mix(hashes[row] + earlierCopies[row]) >>> (Long.SIZE - 53) < threshold) {
+            if (isTaken((int) hashes[row], earlierCopies[row], threshold)) {
                 taken[count++] = row;
             }
         }

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Divisor;
+import reckon.columns.Extent;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 
 /**
@@ -25,7 +27,7 @@ final class Sorter {
     private record Step(int column, @Nullable Digit digit, boolean descending, boolean @Nullable [] nulls) {}
 
     private final Ordering ordering;
-    private final Vector[] keys;
+    private final Keys keys;
     private final int[] order;
     private final long[] packed;
     private final long[] scratch;
@@ -33,21 +35,29 @@ final class Sorter {
     private final List<Step> steps = new ArrayList<>();
     private int spelledColumns;
 
-    private Sorter(Ordering ordering, Vector[] keys, int rows) {
+    private Sorter(Ordering ordering, Keys keys, int rows, Scratch arrays) {
         this.ordering = ordering;
         this.keys = keys;
         order = new int[rows];
-        Arrays.setAll(order, row -> row);
-        packed = new long[rows];
-        scratch = new long[rows];
+        for (int row = 0; row < rows; row++) {
+            order[row] = row;
+        }
+        packed = arrays.longs(rows);
+        scratch = arrays.longs(rows);
         rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows);
     }
 
     /** The rows' positions in order. Equal rows stay as they were. */
     static int[] sort(Ordering ordering, Vector[] keys, int rows) {
-        Sorter sorter = new Sorter(ordering, keys, rows);
-        sorter.sortRange(0, rows, 0);
-        return sorter.order;
+        return sort(ordering, new Keys(ordering, keys, rows), rows);
+    }
+
+    static int[] sort(Ordering ordering, Keys keys, int rows) {
+        try (Scratch arrays = Scratch.open()) {
+            Sorter sorter = new Sorter(ordering, keys, rows, arrays);
+            sorter.sortRange(0, rows, 0);
+            return sorter.order;
+        }
     }
 
     /** For rows that are equal in all earlier steps. */
@@ -79,21 +89,21 @@ final class Sorter {
 
     /** Appends the loaded digit, or its top bits if there is no room for all, and returns how many it has. */
     private int appendDigit(Step step, int from, int to, int room) {
-        long[] values = scratch;
         if (step.nulls() != null) {
             clearNulls(step.nulls(), from, to);
         }
-        long lowest = Long.MAX_VALUE;
-        long highest = Long.MIN_VALUE;
-        for (int i = from; i < to; i++) {
-            lowest = Math.min(lowest, values[i]);
-            highest = Math.max(highest, values[i]);
-        }
-        Divisor divisor = Divisor.common(values, from, to - from, lowest);
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(divisor.divide(highest - lowest));
+        Extent extent = Extent.of(scratch, from, to - from);
+        int bits = extent.bits();
         if (bits > 0) {
             int taken = Math.min(bits, room);
-            append(from, to, lowest, divisor, bits - taken, taken, step.descending() ? (1L << taken) - 1 : 0);
+            append(
+                    from,
+                    to,
+                    extent.lowest(),
+                    extent.divisor(),
+                    bits - taken,
+                    taken,
+                    step.descending() ? (1L << taken) - 1 : 0);
         }
         return bits;
     }
@@ -149,7 +159,7 @@ final class Sorter {
         int right = middle;
         for (int left = from, at = from; left < middle; at++) {
             int leftRow = (int) scratch[left];
-            if (right < to && ordering.compare(keys, order[right], keys, leftRow, column, keys.length) < 0) {
+            if (right < to && keys.compare(order[right], keys, leftRow, column, ordering.size()) < 0) {
                 order[at] = order[right++];
             } else {
                 order[at] = leftRow;
@@ -160,18 +170,18 @@ final class Sorter {
 
     /** Null after the last. A column is spelled only when the sort reaches it. */
     private @Nullable Step step(int index) {
-        while (index >= steps.size() && spelledColumns < keys.length) {
+        while (index >= steps.size() && spelledColumns < ordering.size()) {
             spell(spelledColumns++);
         }
         return index < steps.size() ? steps.get(index) : null;
     }
 
     private void spell(int column) {
-        boolean[] nulls = keys[column].nulls();
+        boolean[] nulls = keys.get(column).nulls();
         if (nulls != null) {
             steps.add(new Step(column, new Digit.Nulls(nulls), ordering.hasNullsFirst(column), null));
         }
-        Digit.Spelling spelling = Digit.spell(keys[column], order.length);
+        Digit.Spelling spelling = Digit.spell(keys.get(column), order.length);
         for (Digit digit : spelling.digits()) {
             steps.add(new Step(column, digit, ordering.isDescending(column), nulls));
         }

@@ -26,7 +26,7 @@ class DeferredTest {
 
     @Test
     void readsSomePlainStringsAndNumbersWithFewOrOnlyNulls() {
-        List<Type> types = List.of(Type.VARCHAR, Type.VARCHAR, Type.BIGINT, Type.BIGINT);
+        List<Type> types = List.of(Type.VARCHAR, Type.VARCHAR, Type.BIGINT, Type.BIGINT, Type.VARCHAR);
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(Hashes.mix(seed));
             double missing = List.of(0.0, 0.01, 0.5, 1.0).get(seed % 4);
@@ -34,12 +34,13 @@ class DeferredTest {
             List<List<Object>> rows = new ArrayList<>();
             List<Batch> pages = new ArrayList<>();
             while (pages.size() < 5) {
-                List<List<Object>> page = IntStream.range(0, 1 + random.nextInt(200))
+                List<List<Object>> page = IntStream.range(0, 1 + random.nextInt(seed % 3 == 0 ? 1500 : 200))
                         .mapToObj(_ -> Arrays.<Object>asList(
                                 Long.toHexString(random.nextLong() >>> random.nextInt(50)),
                                 Long.toString(random.nextLong(), 36).repeat(1 + random.nextInt(3)),
                                 random.nextDouble() < missing ? null : random.nextLong() >> unusedBits,
-                                7L))
+                                7L,
+                                random.nextDouble() < missing ? null : "word " + random.nextInt(5)))
                         .toList();
                 Batch batch = Rows.batch(types, page, random);
                 List<Vector> vectors = new ArrayList<>(batch.vectors());
@@ -63,6 +64,33 @@ class DeferredTest {
         assertThat(Deferred.heldBytes(Deferred.toHold(few))).isLessThan(1000);
     }
 
+    @Test
+    void rowsToRereadNeedTheirShortPagesNoLongerAndStayNarrow() {
+        long[] values = new Random(1)
+                .longs(100, 0, 256)
+                .map(value -> 5_000_000 + 1000 * value)
+                .toArray();
+        byte[] page = Pages.encode(new Batch(values.length, List.of(new Vector.Longs(values, null))));
+        Batch read = Objects.requireNonNull(
+                Pages.decode(Collections.nCopies(40, page).iterator(), new int[] {0}, 4000)
+                        .next());
+        Batch held = Deferred.toReread(read);
+        List<List<Object>> rows = Rows.of(read);
+        Arrays.fill(page, (byte) 0);
+        assertThat(Deferred.heldBytes(held)).isBetween(4000L, 4100L);
+        assertThat(Rows.of(held)).isEqualTo(rows);
+    }
+
+    @Test
+    void aLongValueThatIsTakenManyTimesCountsEachTime() {
+        List<String> texts = new ArrayList<>(Collections.nCopies(1000, "short"));
+        texts.set(0, "long".repeat(250));
+        Batch table = new Batch(texts.size(), List.of(Vectors.strings(texts)));
+        BatchBuffer buffer = new BatchBuffer();
+        buffer.add(Deferred.gather(table, new int[2000], 2000, false));
+        assertThat(buffer.bytes()).isGreaterThan(2_000_000);
+    }
+
     private static void check(List<Batch> written, List<List<Object>> rows, Random random) {
         int width = rows.isEmpty() ? 0 : rows.getFirst().size();
         int[] backwards = IntStream.range(0, width).map(i -> width - 1 - i).toArray();
@@ -71,6 +99,8 @@ class DeferredTest {
         int from = 0;
         for (Batch batch = read.next(); batch != null; batch = read.next()) {
             checkSelections(Batches.pick(batch, backwards), rows.subList(from, from + batch.rows()), random);
+            checkSelections(
+                    Deferred.toReread(Batches.pick(batch, backwards)), rows.subList(from, from + batch.rows()), random);
             from += batch.rows();
         }
         assertThat(from).isEqualTo(rows.size());
@@ -78,11 +108,15 @@ class DeferredTest {
 
     /** Selects again and again until no row is left, with a column added or the rows held in between. */
     private static void checkSelections(Batch batch, List<List<Object>> rows, Random random) {
+        try (Scratch scratch = Scratch.open()) {
+            assertThat(Rows.of(scratch.view(batch))).isEqualTo(rows);
+        }
         assertThat(Rows.of(Deferred.toHold(batch))).isEqualTo(rows);
+        assertThat(Rows.of(Deferred.toReread(batch))).isEqualTo(rows);
         if (rows.isEmpty()) {
             return;
         }
-        double share = random.nextDouble();
+        double share = random.nextDouble() / (random.nextBoolean() ? 1 : 10);
         int[] chosen = IntStream.range(0, rows.size())
                 .filter(_ -> random.nextDouble() < share)
                 .toArray();

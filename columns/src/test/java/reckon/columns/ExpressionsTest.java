@@ -41,7 +41,7 @@ class ExpressionsTest {
             List.of(Type.of(Kind.TINYINT), Type.of(Kind.SMALLINT), Type.INTEGER, Type.BIGINT, Type.HUGEINT);
     private static final List<String> NAMES = List.of("a", "b", "c", "s", "t");
 
-    /** {@code #} is a number, {@code ?} a condition, {@code $} a text, {@code @} a type and {@code !} a small constant. */
+    /** {@code #} is a number, {@code ?} a condition, {@code $} a text, {@code ~} a date, {@code @} a type and {@code !} a small constant. */
     private static final List<String> NUMBERS = List.of(
             "(# + #)",
             "(# - #)",
@@ -53,6 +53,12 @@ class ExpressionsTest {
             "round(#, !)",
             "(# % !)",
             "(# // !)",
+            "(# / #)",
+            "CAST(CAST(# AS DECIMAL(38, 18)) * 100::DECIMAL(19, 0) AS DECIMAL(38, 0))",
+            "(year(~) * 100 + month(~) - quarter(~) + date_part('day', ~))",
+            "(CAST(date_trunc('week', ~) AS DATE) - CAST(date_trunc('quarter', ~) AS DATE) + day(date_trunc('year', ~)))",
+            "CAST(# AS DOUBLE)",
+            "(DATE '2027-01-04' + CAST(# AS INTEGER) - 3 - DATE '1999-01-01')",
             "CAST(# AS @)",
             "CAST(# AS @)",
             "TRY_CAST(# AS @)",
@@ -64,15 +70,34 @@ class ExpressionsTest {
     private static final List<String> PLAIN_NUMBERS =
             List.of("a", "a", "a", "b", "b", "b", "c", "c", "!", "0.95", "-2.5");
     private static final List<String> CONDITIONS = List.of(
-            "a < !", "b = !", "c IS NULL", "a <= b", "s = 'x'", "s < t", "(a > ! AND t <> '')", "(s = t OR NOT c > !)");
+            "a < !",
+            "b = !",
+            "c IS NULL",
+            "a <= b",
+            "a + b > c",
+            "(a % 2 = 0 OR b * c IS NULL)",
+            "s = 'x'",
+            "s < t",
+            "(a > ! AND t <> '')",
+            "(s = t OR NOT c > !)");
     private static final List<String> TEXTS = List.of("s", "t", "'x'", "''", "'é'", "NULL::VARCHAR");
     private static final List<String> ROOTS = List.of(
-            "#", "#", "#", "#", "#", "#", "?", "CASE WHEN ? THEN $ WHEN ? THEN $ ELSE $ END", "coalesce($, $, $)");
+            "#",
+            "#",
+            "#",
+            "#",
+            "#",
+            "#",
+            "?",
+            "CASE WHEN ? THEN $ WHEN ? THEN $ ELSE $ END",
+            "coalesce($, $, $)",
+            "$ || # || $",
+            "CAST(# AS BIGINT) || $");
 
     @Test
     void computesAsDuckDbDoesOrDeclines() throws SQLException {
         int compared = 0;
-        try (Connection database = Databases.open();
+        try (Connection database = Databases.open(Databases.Settings.reading(List.of()));
                 Statement statement = database.createStatement()) {
             for (int seed = 0; seed < SEEDS; seed++) {
                 Random random = new Random(Hashes.mix(seed));
@@ -88,7 +113,7 @@ class ExpressionsTest {
     void computesMoney() throws SQLException {
         List<Type> types = List.of(Type.decimal(9, 2), Type.decimal(6, 4), Type.INTEGER, Type.VARCHAR, Type.VARCHAR);
         String sql = "CAST(round(a * b * CASE WHEN c <= 10 THEN 0.95 ELSE 1.00 END, 2) AS DECIMAL(12, 2))";
-        try (Connection database = Databases.open();
+        try (Connection database = Databases.open(Databases.Settings.reading(List.of()));
                 Statement statement = database.createStatement()) {
             assertThat(check(sql, types, new Random(1), statement)).isEqualTo(ROWS);
         }
@@ -241,6 +266,7 @@ class ExpressionsTest {
                             case '#' -> expand(any(depth == 0 ? PLAIN_NUMBERS : NUMBERS, random), depth - 1, random);
                             case '?' -> expand(any(CONDITIONS, random), 0, random);
                             case '$' -> any(TEXTS, random);
+                            case '~' -> "(DATE '2027-01-04' + CAST(" + any(PLAIN_NUMBERS, random) + " AS INTEGER))";
                             case '@' -> type(random).sql();
                             case '!' -> String.valueOf(random.nextInt(9) - 1);
                             default -> Character.toString(letter);

@@ -56,4 +56,21 @@ class KeyTableTest {
                         .map(row -> row < count ? row : KeyTable.NONE)
                         .toArray());
     }
+
+    @Test
+    void runsOfEqualKeysFindWhatSingleRowsDo() {
+        Random random = new Random(1);
+        long[] even = LongStream.range(0, 3000).map(key -> 2 * key).toArray();
+        KeyTable table = new KeyTable(new Batch(even.length, List.of(new Vector.Longs(even, null))));
+        for (int meanRun : new int[] {1, 3, 20, 5000}) {
+            long[] keys = new long[4000];
+            for (int row = 1; row < keys.length; row++) {
+                keys[row] = random.nextInt(meanRun) == 0 ? random.nextInt(6000) : keys[row - 1];
+            }
+            assertThat(KeyRuns.find(new Batch(keys.length, List.of(new Vector.Longs(keys, null))), table::find))
+                    .isEqualTo(LongStream.of(keys)
+                            .mapToInt(key -> key % 2 == 0 ? (int) key / 2 : KeyTable.NONE)
+                            .toArray());
+        }
+    }
 }

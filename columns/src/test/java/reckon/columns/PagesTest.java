@@ -3,6 +3,7 @@ package reckon.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +33,7 @@ class PagesTest {
             for (long divisor : new long[] {1, 2, 3, 1_000_000, 1L << 63, -1, random.nextLong()}) {
                 long base = random.nextBoolean() ? Long.MIN_VALUE : random.nextLong();
                 int unusedBits = 64 - bits;
-                long[] values = random.longs(1 + random.nextInt(40))
+                long[] values = random.longs(1 + random.nextInt(random.nextBoolean() ? 40 : 2000))
                         .map(v -> base + (v >>> unusedBits) * divisor)
                         .toArray();
                 Batch decoded =
@@ -54,12 +55,26 @@ class PagesTest {
     @Test
     void packsStringsOfFewLetters() {
         assertBitsPerRow(16 * 4, Type.VARCHAR, _ -> "%016X".formatted(random.nextLong()));
-        for (String letters : List.of("7", "0é", "0123456789abcdef", "0123456789abcdef-")) {
+        for (String letters :
+                List.of("7", "0é", "0123456789abcdef", "0123456789ABCDEF", "0123456789abcdef-", "0189:@`g", "0aA")) {
             for (int length = 60; length < 200; length++) {
                 Batch batch = new Batch(
                         1,
                         List.of(Vectors.strings(List.of(letters.repeat(length).substring(0, length)))));
                 assertThat(Rows.of(Pages.decode(Pages.encode(batch)))).isEqualTo(Rows.of(batch));
+            }
+        }
+    }
+
+    @Test
+    void oneOtherByteAmongHexadecimalDigitsIsKept() {
+        for (int other = 0; other < 256; other++) {
+            for (int place : new int[] {0, 37, 63, 66, 68, 69, 70}) {
+                byte[] data = "0123456789abcdef".repeat(5).substring(0, 71).getBytes(StandardCharsets.US_ASCII);
+                data[place] = (byte) other;
+                Batch batch = new Batch(1, List.of(new Vector.Bytes(data, new int[] {0, data.length}, null)));
+                assertThat(((Vector.Bytes) Pages.decode(Pages.encode(batch)).vector(0)).data())
+                        .isEqualTo(data);
             }
         }
     }
@@ -73,7 +88,7 @@ class PagesTest {
     void refusesAnotherVersion() {
         byte[] page = Pages.encode(new Batch(1, List.of()));
         page[0]++;
-        assertThatThrownBy(() -> Pages.decode(page)).hasMessageContaining("version 2");
+        assertThatThrownBy(() -> Pages.decode(page)).hasMessageContaining("version 4");
     }
 
     private void assertBitsPerRow(double bits, Type type, IntFunction<Object> values) {

@@ -33,11 +33,6 @@ public record RecordingPorts(List<List<byte[]>> partitions) implements TaskPorts
     }
 
     @Override
-    public long receivedBytes(int edge) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
     public boolean isCancelled() {
         return false;
     }

@@ -69,6 +69,29 @@ class RouterTest {
         assertThat(rows(0)).isEqualTo(table.rows());
     }
 
+    @ParameterizedTest
+    @MethodSource("reckon.columns.VectorsTest#seeds")
+    void rowsThatAreStillPackedAreSentAndDigestedAlike(int seed) {
+        Table table = Table.awkward(seed);
+        Routing routing = new Routing.Hash(table.columns().subList(1, 2));
+        int partitions = 1 + seed % 3;
+        long digest = route(table.columns(), routing, partitions, 1 << 20, table.batches())
+                .digest();
+        List<List<List<Object>>> expected =
+                IntStream.range(0, partitions).mapToObj(this::rows).toList();
+        List<Batch> packed = new ArrayList<>();
+        BatchStream read = Pages.decode(
+                table.batches().stream().map(Pages::encode).iterator(),
+                IntStream.range(0, table.columns().size()).toArray(),
+                100);
+        for (Batch batch = read.next(); batch != null; batch = read.next()) {
+            packed.add(table.random.nextInt(4) == 0 ? Deferred.make(batch) : batch);
+        }
+        assertThat(route(table.columns(), routing, partitions, 20_000, packed).digest())
+                .isEqualTo(digest);
+        assertThat(IntStream.range(0, partitions).mapToObj(this::rows).toList()).isEqualTo(expected);
+    }
+
     @Test
     void theDigestSeesSwappedValuesAndRepeatedRows() {
         Vector.Longs nullFirst = new Vector.Longs(new long[] {0, 1}, new boolean[] {true, false});

@@ -122,7 +122,7 @@ public final class Table {
 
     private static Connection database() throws SQLException {
         if (database == null) {
-            database = Databases.open();
+            database = Databases.open(Databases.Settings.reading(List.of()));
         }
         return database;
     }

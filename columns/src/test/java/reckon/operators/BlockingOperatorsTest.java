@@ -20,11 +20,15 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Domain;
+import reckon.columns.Hashes;
 import reckon.columns.Pages;
+import reckon.columns.RecordingPorts;
+import reckon.columns.Router;
 import reckon.columns.Rows;
 import reckon.columns.Table;
 import reckon.columns.Vector;
 import reckon.plan.Column;
+import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
@@ -108,6 +112,38 @@ class BlockingOperatorsTest {
                         .toList());
     }
 
+    /** The router packs planes, and the dedup copies the numbers and codes out of them. */
+    @ParameterizedTest
+    @MethodSource("domains")
+    void dedupOfShortRoutedPagesChoosesAsDuckDbDoes(int seed) {
+        Random random = new Random(Hashes.mix(seed));
+        List<Domain> domains = List.of(
+                Domain.spread(12_000),
+                Domain.ALL.get(seed),
+                Domain.ALL.get(random.nextInt(Domain.ALL.size())),
+                Domain.of(Type.VARCHAR));
+        Table table = new Table(random, domains, 2600);
+        int partitions = random.nextInt(10, 300);
+        RecordingPorts ports = new RecordingPorts(partitions);
+        Edge.Routing routing = new Edge.Routing.Hash(keys(table, 1));
+        Router router = new Router(
+                new Edge(0, 0, table.columns(), routing, partitions, Edge.Mode.STREAM, 0, 0), 0, ports, 100_000);
+        table.batches().forEach(router::add);
+        router.finish();
+
+        Rel.Dedup rel = new Rel.Dedup(table.rel(), keys(table, 1), order(table, 1), ties(table));
+        Dedup dedup = new Dedup(rel);
+        BatchStream rows = Pages.decode(ports.pages().iterator(), new int[] {0, 1, 2, 3, 4}, 1200);
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            dedup.add(batch);
+        }
+        assertThat(byPosition(Rows.of(dedup.finish()))).isEqualTo(table.expected(rel));
+    }
+
+    static IntStream domains() {
+        return IntStream.range(0, Domain.ALL.size());
+    }
+
     @Test
     void dedupKeepsKeysWhoseTagsAreEqual() {
         long[] keys = new Random(1).longs(400_000).toArray();
@@ -144,7 +180,7 @@ class BlockingOperatorsTest {
     @Test
     void otherCallsAreNotSupported() {
         assertThat(List.of(
-                        call(3, "lag", KEY.ref()),
+                        call(3, "lag", KEY.ref(), KEY.ref()),
                         call(3, "ntile", KEY.ref()),
                         call(3, "ntile", Expr.bigint(0)),
                         call(3, "ntile", new Expr.Literal(Type.BIGINT, null))))

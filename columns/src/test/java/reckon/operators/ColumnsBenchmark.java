@@ -1,5 +1,7 @@
 package reckon.operators;
 
+import static reckon.plan.SieveShape.USUAL;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.sql.Connection;
@@ -165,11 +167,12 @@ final class ColumnsBenchmark {
                 "probe it",
                 () -> keys.stream().mapToInt(batch -> table.find(batch).length).sum());
         Batch bits = time("build a sieve", () -> {
-            SieveBits builder = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, key), key, key.getFirst()), 0, 1);
+            SieveBits builder =
+                    new SieveBits(new Rel.SieveBits(new Rel.Receive(0, key), key, key.getFirst(), USUAL), 0, 1);
             keys.forEach(builder::add);
             return builder.finish(Batches.stream(keys));
         });
-        timeFilter("sieve", new Sieve(key, Batches.stream(List.of(bits))));
+        timeFilter("sieve", new Sieve(key, USUAL, Batches.stream(List.of(bits))));
         Expr type = named("event_type").getFirst().ref();
         timeFilter(
                 "filter words",

@@ -2,6 +2,8 @@ package reckon.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static reckon.plan.SieveShape.USUAL;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,21 +14,27 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Domain;
 import reckon.columns.RecordingPorts;
 import reckon.columns.Router;
+import reckon.columns.RowFilter;
 import reckon.columns.Rows;
 import reckon.columns.Table;
 import reckon.columns.Vector;
 import reckon.plan.Column;
 import reckon.plan.Edge;
+import reckon.plan.Expr;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
+import reckon.plan.SieveShape;
 import reckon.plan.SortKey;
 import reckon.plan.TaskReport.Drawn;
 import reckon.plan.Type;
@@ -112,16 +120,75 @@ class StreamingOperatorsTest {
     void aSievePassesEveryKeyThatItMet(int seed) {
         Table table = Table.awkward(seed);
         List<Column> keys = table.columns().subList(1, 3);
-        Sieve sieve = new Sieve(keys, Batches.stream(slices(table.columns(), keys, table.batches(), 1 + seed % 7)));
-        assertThat(run(batch -> Rows.passing(sieve, table.columns(), batch), table.batches()))
-                .isEqualTo(table.rows());
+        Sieve sieve =
+                new Sieve(keys, USUAL, Batches.stream(slices(table.columns(), keys, table.batches(), 1 + seed % 7)));
+        for (RowFilter filter : sieve.filters()) {
+            assertThat(run(batch -> Rows.passing(filter, table.columns(), batch), table.batches()))
+                    .isEqualTo(table.rows());
+        }
+    }
+
+    @Test
+    void aSieveRulesOutPiecesBeyondItsKeysUnlessOneIsNull() {
+        List<Column> keys = List.of(NUMBER);
+        List<Batch> rows = List.of(numbers(100, 110), numbers(200, 210));
+        Sieve sieve = new Sieve(keys, USUAL, Batches.stream(slices(keys, keys, rows, 3)));
+        assertThat(List.of(bounds(0, 100), bounds(209, 999), bounds(105, 105), bounds(0, 999)))
+                .allMatch(sieve::mayPass);
+        assertThat(List.of(bounds(0, 99), bounds(210, 999), bounds(150, 150))).noneMatch(sieve::mayPass);
+
+        Batch oneNull = new Batch(1, List.of(new Vector.Longs(new long[1], new boolean[] {true})));
+        assertThat(new Sieve(keys, USUAL, Batches.stream(slices(keys, keys, List.of(oneNull), 3)))
+                        .mayPass(bounds(5, 9)))
+                .isTrue();
+    }
+
+    static Stream<Arguments> sparedAndOtherValues() {
+        return Stream.of(
+                Arguments.of(Type.BOOLEAN, "true", 1L, 0L),
+                Arguments.of(Type.INTEGER, "-2147483648", (long) Integer.MIN_VALUE, 7L),
+                Arguments.of(Type.BIGINT, "9223372036854775807", Long.MAX_VALUE, 7L),
+                Arguments.of(Type.VARCHAR, " it's Köln\\", " it's Köln\\", "Köln"),
+                Arguments.of(Type.VARCHAR, "", "", " "));
+    }
+
+    @ParameterizedTest
+    @MethodSource("sparedAndOtherValues")
+    void aSieveThatMetNoKeyPassesJustTheSparedValue(Type type, String literal, Object spared, Object other) {
+        List<Column> keys = List.of(NUMBER, new Column(77, "class", type));
+        SieveShape shape = new SieveShape(12, 1, List.of(new Expr.Literal(type, literal)));
+        List<List<?>> rows = List.of(List.of(1L, spared), List.of(2L, other), Arrays.asList(3L, null));
+        Batch batch = Rows.batch(List.of(NUMBER.type(), type), rows, new Random(1));
+        for (RowFilter filter : new Sieve(keys, shape, Batches.stream(slices(keys, keys, List.of(), 2))).filters()) {
+            assertThat(run(all -> Rows.passing(filter, keys, all), List.of(batch)))
+                    .hasSize(1)
+                    .allMatch(row -> row.getFirst().equals(1L));
+        }
+    }
+
+    private static Batch bounds(long least, long greatest) {
+        return new Batch(2, List.of(new Vector.Longs(new long[] {least, greatest}, null)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 8, 10, 12})
+    void aSievePassesAsManyOtherKeysAsItsShapeSays(int bitsPerKey) {
+        List<Column> keys = List.of(NUMBER);
+        SieveShape shape = new SieveShape(bitsPerKey, 0, List.of());
+        SieveBits bits = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, keys), keys, RESULT, shape), 0, 1);
+        bits.add(numbers(0, 50_000));
+        Batch slice = bits.finish(Batches.stream(List.of(numbers(0, 50_000))));
+        Sieve sieve = new Sieve(keys, shape, Batches.stream(List.of(slice)));
+        assertThat(sieve.select(numbers(0, 50_000), new int[50_000])).isEqualTo(50_000);
+        assertThat(sieve.select(numbers(50_000, 250_000), new int[200_000]) / 200_000.0)
+                .isCloseTo(shape.falseShare(), withinPercentage(20));
     }
 
     @Test
     void aSieveIsSizedByDistinctKeysAndPassesFewOthers() {
         List<Column> keys = List.of(NUMBER);
         List<Batch> slices = slices(keys, keys, Collections.nCopies(3, numbers(0, 100_000)), 16);
-        Sieve sieve = new Sieve(keys, Batches.stream(slices));
+        Sieve sieve = new Sieve(keys, USUAL, Batches.stream(slices));
         assertThat(sieve.sizeInBytes()).isBetween(150_000L, 151_000L);
         assertThat(sieve.select(numbers(100_000, 200_000), new int[100_000])).isLessThan(1400);
     }
@@ -130,10 +197,11 @@ class StreamingOperatorsTest {
     void aSliceOfTooManyKeysToCountIsSizedAlikeInAnyOrderAndLosesNone() {
         List<Column> keys = List.of(NUMBER);
         List<Batch> rows = List.of(numbers(0, 300_000), numbers(200_000, 1_000_000), numbers(5, 10));
-        Sieve sieve = new Sieve(keys, Batches.stream(slices(keys, keys, rows, 1)));
+        Sieve sieve = new Sieve(keys, USUAL, Batches.stream(slices(keys, keys, rows, 1)));
         assertThat(sieve.sizeInBytes())
                 .isBetween(1_470_000L, 1_530_000L)
-                .isEqualTo(new Sieve(keys, Batches.stream(slices(keys, keys, rows.reversed(), 1))).sizeInBytes());
+                .isEqualTo(
+                        new Sieve(keys, USUAL, Batches.stream(slices(keys, keys, rows.reversed(), 1))).sizeInBytes());
         assertThat(sieve.select(numbers(0, 1_000_000), new int[1_000_000])).isEqualTo(1_000_000);
     }
 
@@ -141,10 +209,10 @@ class StreamingOperatorsTest {
     void aSieveRefusesASummaryThatWouldLoseRows() {
         List<Column> keys = List.of(NUMBER);
         List<Batch> slices = slices(keys, keys, List.of(numbers(0, 100)), 3);
-        assertThatThrownBy(() -> new Sieve(keys, Batches.stream(slices.subList(0, 2))))
+        assertThatThrownBy(() -> new Sieve(keys, USUAL, Batches.stream(slices.subList(0, 2))))
                 .hasMessageContaining("2 of its 3");
 
-        SieveBits unpartitioned = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, keys), keys, RESULT), 0, 3);
+        SieveBits unpartitioned = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, keys), keys, RESULT, USUAL), 0, 3);
         unpartitioned.add(numbers(0, 100));
         assertThatThrownBy(() -> unpartitioned.finish(Batches.stream(List.of(numbers(0, 100)))))
                 .hasMessageContaining("not partitioned");
@@ -159,7 +227,8 @@ class StreamingOperatorsTest {
         router.finish();
         List<Batch> slices = new ArrayList<>();
         for (int task = 0; task < tasks; task++) {
-            SieveBits bits = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, columns), keys, RESULT), task, tasks);
+            SieveBits bits =
+                    new SieveBits(new Rel.SieveBits(new Rel.Receive(0, columns), keys, RESULT, USUAL), task, tasks);
             ports.batches(task).forEach(bits::add);
             slices.addFirst(bits.finish(Batches.stream(ports.batches(task))));
         }

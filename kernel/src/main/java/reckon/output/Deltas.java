@@ -19,26 +19,39 @@ record Deltas(int blockValues, int miniblockValues, boolean wholeBytes) {
         out.unsigned(blockValues / miniblockValues);
         out.unsigned(count);
         out.signed(values[0]);
-        long leastOfAll = wholeBytes ? leastDelta(values, 1, count) : 0;
         long[] deltas = new long[blockValues];
+        long[] before = new long[blockValues];
+        long leastOfAll = Long.MAX_VALUE;
+        for (int from = 1; wholeBytes && from < count; from += blockValues) {
+            int length = Math.min(blockValues, count - from);
+            leastOfAll = Math.min(leastOfAll, findDeltas(values, from, length, before, deltas));
+        }
         for (int from = 1; from < count; from += blockValues) {
             int length = Math.min(blockValues, count - from);
-            long least = wholeBytes ? leastOfAll : leastDelta(values, from, from + length);
-            for (int i = 0; i < length; i++) {
-                deltas[i] = values[from + i] - values[from + i - 1] - least;
-            }
+            long least = Math.min(leastOfAll, findDeltas(values, from, length, before, deltas));
+            subtract(deltas, length, least);
             Arrays.fill(deltas, length, blockValues, 0);
             out.signed(least);
             miniblocks(deltas, out);
         }
     }
 
-    private static long leastDelta(long[] values, int from, int to) {
+    /** Returns the least. The copies stand at the same indexes, so that the compiler can use vector instructions. */
+    private static long findDeltas(long[] values, int from, int length, long[] before, long[] deltas) {
+        System.arraycopy(values, from - 1, before, 0, length);
+        System.arraycopy(values, from, deltas, 0, length);
         long least = Long.MAX_VALUE;
-        for (int i = from; i < to; i++) {
-            least = Math.min(least, values[i] - values[i - 1]);
+        for (int i = 0; i < length; i++) {
+            deltas[i] -= before[i];
+            least = Math.min(least, deltas[i]);
         }
         return least;
+    }
+
+    private static void subtract(long[] values, int length, long amount) {
+        for (int i = 0; i < length; i++) {
+            values[i] -= amount;
+        }
     }
 
     private void miniblocks(long[] deltas, ByteOutput out) {

@@ -4,7 +4,10 @@ import reckon.columns.Divisor;
 
 /** Encodes one column's integers in the form that made a sample of them smallest. */
 final class IntegerEncoder {
-    private static final int SAMPLE_VALUES = 32_768;
+    private static final int SAMPLE_VALUES = 8_192;
+
+    /** A dictionary has to be stored too, which only many values repay. */
+    private static final int DICTIONARY_SAMPLE_VALUES = 32_768;
 
     /** After so many values, the forms are tried again. */
     private static final long VALUES_A_TRIAL = 2 << 20;
@@ -42,20 +45,26 @@ final class IntegerEncoder {
     int encode(Integers values, ChunkPages pages) {
         if (valuesUntilTrial <= 0) {
             valuesUntilTrial = VALUES_A_TRIAL;
-            form = smallestForm(values.first(SAMPLE_VALUES));
+            form = smallestForm(values);
         }
         valuesUntilTrial -= values.count();
+        pages.data.expect((Encodings.bitsOf(values.highest() - values.lowest()) / Byte.SIZE + 1L) * values.count());
         return encode(form, values, pages);
     }
 
-    private Form smallestForm(Integers sample) {
+    private Form smallestForm(Integers values) {
         ChunkPages pages = new ChunkPages();
         Form smallest = Form.PACKED_DELTAS;
         double leastBytes = Double.POSITIVE_INFINITY;
         for (Form each : Form.values()) {
+            Integers sample = values.first(each == Form.DICTIONARY ? DICTIONARY_SAMPLE_VALUES : SAMPLE_VALUES);
             pages.clear();
-            int encoding = encode(each, sample, pages);
-            int storedBytes = pages.compress(sample.count(), encoding).size();
+            if (each == Form.DICTIONARY && !tryDictionary(sample, pages)) {
+                continue;
+            }
+            int encoding = each == Form.DICTIONARY ? Encodings.RLE_DICTIONARY : encode(each, sample, pages);
+            double storedBytes =
+                    (double) pages.compress(sample.count(), encoding).size() / sample.count();
             if (storedBytes < leastBytes * (1 - LEAST_SAVING)) {
                 smallest = each;
                 leastBytes = storedBytes;
@@ -90,7 +99,7 @@ final class IntegerEncoder {
         long lowest = values.lowest();
         Divisor step = Divisor.common(array, 0, count, lowest);
         long lastPlace = step.divide(values.highest() - lowest);
-        if (lastPlace >= MOST_PLACES) {
+        if (Long.compareUnsigned(lastPlace, MOST_PLACES) >= 0) {
             return false;
         }
         int[] codeAt = new int[(int) lastPlace + 1];

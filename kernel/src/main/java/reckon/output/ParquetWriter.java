@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.ByteOutput;
+import reckon.columns.Scratch;
+import reckon.columns.Vector;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 
@@ -51,18 +54,28 @@ public final class ParquetWriter {
         }
     }
 
-    /** Writes the footer, and returns the number of rows. */
-    public long finish() throws IOException {
+    /** Of the row groups that are complete. */
+    public long writtenBytes() {
+        return offset;
+    }
+
+    /** Writes the footer with these pairs of key and value, and returns the number of rows. */
+    public long finish(SortedMap<String, String> notes) throws IOException {
         flush();
         ByteOutput footer = new ByteOutput();
-        ThriftOutput.write(
-                footer,
-                file -> file.int32(1, 1)
-                        .structs(2, schema(), Consumer::accept)
-                        .int64(3, rows)
-                        .structs(4, rowGroups, ParquetWriter::describe)
-                        .string(6, "Reckon version 1.0.0")
-                        .structs(7, columns, (_, order) -> order.tag(1)));
+        ThriftOutput.write(footer, file -> {
+            file.int32(1, 1)
+                    .structs(2, schema(), Consumer::accept)
+                    .int64(3, rows)
+                    .structs(4, rowGroups, ParquetWriter::describe);
+            if (!notes.isEmpty()) {
+                file.structs(
+                        5,
+                        List.copyOf(notes.entrySet()),
+                        (note, pair) -> pair.string(1, note.getKey()).string(2, note.getValue()));
+            }
+            file.string(6, "Reckon version 1.0.0").structs(7, columns, (_, order) -> order.tag(1));
+        });
         footer.fixed(footer.size(), Integer.BYTES).append(MAGIC, 0, MAGIC.length);
         out.write(footer.array(), 0, footer.size());
         return rows;
@@ -72,14 +85,18 @@ public final class ParquetWriter {
         if (buffer.rows() == 0) {
             return;
         }
-        Batch batch = buffer.take();
         List<Chunk> rowGroup = new ArrayList<>();
-        for (ChunkWriter writer : writers) {
-            rowGroup.add(writer.write(batch.vector(rowGroup.size()), batch.rows(), pages, out, offset));
+        for (int column = 0; column < writers.size(); column++) {
+            try (Scratch scratch = Scratch.open()) {
+                Vector values = buffer.column(column, scratch);
+                buffer.drop(column);
+                rowGroup.add(writers.get(column).write(values, buffer.rows(), pages, out, offset));
+            }
             offset += rowGroup.getLast().storedBytes();
         }
         rowGroups.add(rowGroup);
-        rows += batch.rows();
+        rows += buffer.rows();
+        buffer.clear();
     }
 
     private List<Consumer<ThriftOutput>> schema() {

@@ -2,9 +2,11 @@ package reckon.task;
 
 import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
+import reckon.plan.SourceSpec;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
+import reckon.warehouse.Warehouse;
 
 /** One attempt at one task. */
 record Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports) {
@@ -16,6 +18,7 @@ record Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String na
 
     /** The folder or address that a source's paths are relative to. */
     String rootOf(int source) {
-        return plan.sources().get(source).spec().published() ? run.warehouse() : run.input();
+        SourceSpec spec = plan.sources().get(source).spec();
+        return spec.published() ? Warehouse.rootOf(spec, run.warehouse()) : run.input();
     }
 }

@@ -15,8 +15,8 @@ import reckon.plan.Rel;
 
 /**
  * Runs an operator that needs all rows of a key at once. When they do not all fit, they are split by key into parts on
- * disk, which run one after another. What cannot be split, such as one large key, goes to DuckDB, which spills but is
- * several times slower.
+ * disk, which run one after another. What cannot be split, such as one large key, is a {@link LargeWindow}. DuckDB,
+ * which spills but is several times slower, is the last resort.
  *
  * @param filters the result holds only the rows that pass them
  */
@@ -30,13 +30,15 @@ record Blocking(
         List<Column> wanted) {
     private static final int LEAST_BATCH_ROWS = 1024;
     private static final int SPLITS = 2;
+    private static final long LEAST_ROOM_BYTES = 1 << 16;
 
-    BatchStream run(Operators below) {
+    /** @param rows those of its input, which are read only if it was not folded ahead */
+    BatchStream resumeOrRun(BatchStream rows) {
         Rel input = rel.inputs().getFirst();
         int splits = keys.isEmpty() ? 0 : SPLITS;
         Task.Resumed resumed = task.resume(input).orElse(null);
         if (resumed == null) {
-            return run(operators.get(), below.open(input), splits);
+            return run(rows);
         }
         return switch (resumed.folded()) {
             case Folded.Winners winners -> run(winners.dedup(), resumed.rest(), splits);
@@ -51,6 +53,10 @@ record Blocking(
         };
     }
 
+    BatchStream run(BatchStream rows) {
+        return run(operators.get(), rows, keys.isEmpty() ? 0 : SPLITS);
+    }
+
     private BatchStream run(BlockingOperator operator, BatchStream rows, int splitsLeft) {
         MemoryBudget.Share share = task.budget().share();
         share.occupy(operator.neededBytes());
@@ -59,8 +65,20 @@ record Blocking(
             if (!share.demand(operator.neededBytes())) {
                 BatchStream all = Streams.followedBy(Streams.atEnd(operator.giveUp(), share::release), rows);
                 // When the operators around this one have taken the memory, no part would be small enough.
-                boolean hasRoom = share.availableBytes() > task.budget().limitBytes() / KeyParts.COUNT;
-                return splitsLeft > 0 && hasRoom ? runInParts(all, splitsLeft) : runInDuckDb(all);
+                boolean hasRoom = share.availableBytes()
+                        > Math.max(LEAST_ROOM_BYTES, task.budget().limitBytes() / KeyParts.COUNT);
+                if (splitsLeft > 0 && hasRoom) {
+                    return runInParts(all, splitsLeft);
+                }
+                if (rel instanceof Rel.Window window && hasRoom) {
+                    // The rows that were given up become its first run, and are counted there.
+                    share.release();
+                    BatchStream results =
+                            new LargeWindow(task, sql, window).run(all, sorted -> inDuckDb(sorted, rel.columns()));
+                    return Filters.apply(filters, results, rel.columns(), wanted);
+                }
+                List<Column> layout = Layouts.union(wanted, Filters.reads(filters));
+                return Filters.apply(filters, inDuckDb(all, layout), layout, wanted);
             }
         }
         return operator instanceof Dedup dedup
@@ -79,9 +97,10 @@ record Blocking(
                 LEAST_BATCH_ROWS);
     }
 
-    private BatchStream runInDuckDb(BatchStream rows) {
-        List<Column> layout = Layouts.union(wanted, Filters.reads(filters));
-        return Filters.apply(filters, sql.runAlone(rel, List.of(rows), layout), layout, wanted);
+    private BatchStream inDuckDb(BatchStream rows, List<Column> layout) {
+        return KeyedQuery.holdsFrames(rel)
+                ? new KeyedQuery(task, sql, rel, keys, layout).run(rows)
+                : sql.runAlone(rel, List.of(rows), layout);
     }
 
     private BatchStream runInParts(BatchStream rows, int splitsLeft) {

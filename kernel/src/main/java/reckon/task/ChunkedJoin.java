@@ -116,14 +116,17 @@ final class ChunkedJoin {
             if (!batch.vector(0).isNull(row) && !batch.vector(1).isNull(row)) {
                 int number = number(batch, 0, row);
                 if (join.kind() == JoinKind.SINGLE && matched.get(number)) {
-                    throw new ReckonException(
-                            ReckonException.Kind.DATA,
-                            "More than one row returned by a subquery used as an expression");
+                    throw secondMatch();
                 }
                 matched.set(number);
             }
         }
         return where(batch, row -> !batch.vector(1).isNull(row));
+    }
+
+    static ReckonException secondMatch() {
+        return new ReckonException(
+                ReckonException.Kind.DATA, "More than one row returned by a subquery used as an expression");
     }
 
     private void noteMarks(Batch batch) {

@@ -40,6 +40,13 @@ public record Computed(TaskReport report, List<Written> files) implements AutoCl
         }
     }
 
+    /** Of the files, until they are stored. */
+    public long bytes() {
+        return files.stream()
+                .mapToLong(written -> written.file().path().toFile().length())
+                .sum();
+    }
+
     public TaskReport store() {
         return store(() -> false);
     }

@@ -1,5 +1,8 @@
 package reckon.task;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
@@ -14,29 +17,67 @@ import reckon.columns.KeyTable;
  * @param values the other columns, with a row for each of their own places
  */
 record DirectKeys(Places places, int bits, long[] codes, Batch values) implements KeyIndex {
-    private static final int MOST_VALUES = 255;
+    static final int MOST_VALUES = 255;
 
     /** @param mostBytes for its bits */
     static Optional<DirectKeys> of(Batch keys, Places places, Batch others, long mostBytes) {
-        Places kinds = Places.of(others, MOST_VALUES).orElse(null);
-        if (kinds == null) {
-            return Optional.empty();
+        return Builder.of(places, others, mostBytes)
+                .filter(index -> index.add(keys, others))
+                .map(Builder::build);
+    }
+
+    /** Takes the rows a batch at a time. */
+    static final class Builder {
+        private final Places places;
+        private final Places kinds;
+        private final int bits;
+        private final long[] codes;
+        private final List<Batch> examples;
+        private final boolean[] met;
+
+        private Builder(Places places, Places kinds, Batch anyRow) {
+            this.places = places;
+            this.kinds = kinds;
+            bits = bitsFor(kinds);
+            codes = new long[(int) wordsFor(places, kinds)];
+            examples = new ArrayList<>(Collections.nCopies(kinds.count(), anyRow));
+            met = new boolean[kinds.count()];
         }
-        int bits = Integer.highestOneBit(2 * (Integer.SIZE - Integer.numberOfLeadingZeros(kinds.count())) - 1);
-        long words = Math.ceilDiv((long) places.count() * bits, Long.SIZE);
-        if (words * Long.BYTES > mostBytes) {
-            return Optional.empty();
+
+        /** @param others rows whose {@link Places} are those of all */
+        static Optional<Builder> of(Places places, Batch others, long mostBytes) {
+            return Places.of(others, MOST_VALUES)
+                    .filter(kinds -> wordsFor(places, kinds) * Long.BYTES <= mostBytes)
+                    .map(kinds -> new Builder(places, kinds, rowOf(others, 0)));
         }
-        int[] kindOfRow = kinds.find(others);
-        long[] codes = new long[(int) words];
-        if (!fill(codes, bits, places.find(keys), kindOfRow)) {
-            return Optional.empty();
+
+        private static int bitsFor(Places kinds) {
+            return Integer.highestOneBit(2 * (Integer.SIZE - Integer.numberOfLeadingZeros(kinds.count())) - 1);
         }
-        int[] examples = new int[kinds.count()];
-        for (int row = 0; row < kindOfRow.length; row++) {
-            examples[kindOfRow[row]] = row;
+
+        private static long wordsFor(Places places, Places kinds) {
+            return Math.ceilDiv((long) places.count() * bitsFor(kinds), Long.SIZE);
         }
-        return Optional.of(new DirectKeys(places, bits, codes, Batches.gather(others, examples, examples.length)));
+
+        private static Batch rowOf(Batch rows, int row) {
+            return Batches.gather(rows, new int[] {row}, 1);
+        }
+
+        /** Returns whether no key has come twice. */
+        boolean add(Batch keys, Batch others) {
+            int[] kindOfRow = kinds.find(others);
+            for (int row = 0; row < kindOfRow.length; row++) {
+                if (!met[kindOfRow[row]]) {
+                    met[kindOfRow[row]] = true;
+                    examples.set(kindOfRow[row], rowOf(others, row));
+                }
+            }
+            return fill(codes, bits, places.find(keys), kindOfRow);
+        }
+
+        DirectKeys build() {
+            return new DirectKeys(places, bits, codes, Batches.concatenate(examples));
+        }
     }
 
     /** Returns whether no place was taken twice. */

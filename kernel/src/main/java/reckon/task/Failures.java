@@ -5,6 +5,7 @@ import java.util.Objects;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.index.Violation;
+import reckon.sql.bind.Checks;
 
 /** Gives whatever ended an attempt a kind, and says where it happened. */
 final class Failures {
@@ -13,6 +14,9 @@ final class Failures {
     static ReckonException explain(Throwable failure, String step) {
         String place = "In " + step + ": ";
         return switch (failure) {
+            case ReckonException known
+            when Checks.areReportedBy(known.getMessage()) ->
+                new ReckonException(known.kind(), known.getMessage().replaceFirst("^Invalid Input Error: ", ""), known);
             case ReckonException known ->
                 new ReckonException(
                         known.kind(), Violation.raisedIn(known.getMessage()).orElse(place + known.getMessage()), known);
@@ -25,5 +29,15 @@ final class Failures {
             // A fault of ours, which may depend on this worker's state. The number of attempts is bounded.
             default -> new ReckonException(Kind.TRANSIENT, place + "internal error: " + failure, failure);
         };
+    }
+
+    /** For what cannot be made smaller, so that only the user can help. */
+    static ReckonException shortage(String cause, String wayOn) {
+        return new ReckonException(
+                Kind.MEMORY, "Out of Memory: " + cause + ". Give workers more memory, or " + wayOn + ".");
+    }
+
+    static ReckonException ifShortage(ReckonException failure, String cause, String wayOn) {
+        return failure.kind() == Kind.MEMORY ? shortage(cause, wayOn) : failure;
     }
 }

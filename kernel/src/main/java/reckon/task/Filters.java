@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import reckon.columns.Batch;
@@ -12,6 +13,7 @@ import reckon.columns.Batches;
 import reckon.columns.Deferred;
 import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.duck.Database;
 import reckon.plan.Assignment;
@@ -106,6 +108,34 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
                 });
     }
 
+    /** In the order in which {@link #keep} tests them. */
+    static List<Expr> safeTermsFirst(Expr predicate) {
+        List<Expr> rest = of(predicate).rest();
+        return Lists.join(Lists.filter(predicate.conjuncts(), term -> !rest.contains(term)), rest);
+    }
+
+    /** The whole predicate in Java, if it can be. DuckDB tests a batch whose numbers are beyond that, and may raise. */
+    static Optional<RowFilter> computed(Task task, Expr predicate) {
+        return RowFilters.computing(predicate).map(inJava -> new RowFilter() {
+            @Override
+            public List<Column> columns() {
+                return inJava.columns();
+            }
+
+            @Override
+            public int select(Batch batch, int[] selected) {
+                try {
+                    return inJava.select(batch, selected);
+                } catch (ArithmeticException _) {
+                    return new Filters(List.of(), safeTermsFirst(predicate))
+                            .foretold(task.slot()::database)
+                            .getFirst()
+                            .select(batch, selected);
+                }
+            }
+        });
+    }
+
     /** The rows that pass all of its terms. */
     BatchStream keep(Task task, BatchStream input, List<Column> layout, List<Column> wanted) {
         if (rest.isEmpty()) {
@@ -159,19 +189,22 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
         List<Test> tests = new ArrayList<>();
         filters.forEach(filter -> tests.add(new Test(filter, Batches.positions(filter.columns(), layout))));
         return Streams.map(input, batch -> {
-            int[] rows = new int[batch.rows()];
-            int count = tests.getFirst().select(tests.getFirst().columnsOf(batch), rows);
-            for (int i = 1; i < tests.size() && count > 0; i++) {
-                count = narrow(tests.get(i), batch, rows, count);
+            try (Scratch scratch = Scratch.open()) {
+                Batch view = scratch.view(batch);
+                int[] rows = scratch.ints(batch.rows());
+                int count = tests.getFirst().select(tests.getFirst().columnsOf(view), rows);
+                for (int i = 1; i < tests.size() && count > 0; i++) {
+                    count = narrow(tests.get(i), view, rows, count, scratch.ints(count));
+                }
+                tests.sort(Comparator.comparingDouble(Test::passingShare));
+                Batch all = Batches.pick(batch, kept);
+                return count == batch.rows() ? all : Deferred.select(all, Arrays.copyOf(rows, count), count);
             }
-            tests.sort(Comparator.comparingDouble(Test::passingShare));
-            return Deferred.select(Batches.pick(batch, kept), rows, count);
         });
     }
 
     /** @param rows where each of the candidates stands in the whole batch; only those that pass are left */
-    private static int narrow(Test test, Batch batch, int[] rows, int candidates) {
-        int[] passing = new int[candidates];
+    private static int narrow(Test test, Batch batch, int[] rows, int candidates, int[] passing) {
         int count = test.select(Deferred.select(test.columnsOf(batch), rows, candidates), passing);
         for (int i = 0; i < count; i++) {
             rows[i] = rows[passing[i]];
@@ -180,6 +213,24 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
     }
 
     static BatchStream evaluate(
+            Task task, Expr predicate, BatchStream input, List<Column> layout, List<Column> wanted) {
+        RowFilter inJava = RowFilters.computing(predicate).orElse(null);
+        if (inJava == null) {
+            return inDatabase(task, predicate, input, layout, wanted);
+        }
+        int[] read = Batches.positions(inJava.columns(), layout);
+        int[] kept = Batches.positions(wanted, layout);
+        return Streams.untilDeclined(
+                input,
+                batch -> {
+                    int[] rows = new int[batch.rows()];
+                    return Deferred.select(
+                            Batches.pick(batch, kept), rows, inJava.select(Batches.pick(batch, read), rows));
+                },
+                rest -> inDatabase(task, predicate, rest, layout, wanted));
+    }
+
+    private static BatchStream inDatabase(
             Task task, Expr predicate, BatchStream input, List<Column> layout, List<Column> wanted) {
         // As a value, "x <> 0 AND 1 / x > 1" would compute both terms for every row. As a condition it does not.
         Expr passes = new Expr.Case(List.of(predicate), List.of(Expr.Literal.TRUE), Expr.Literal.FALSE);

@@ -70,6 +70,10 @@ final class FittingJoin {
             return new Canonical(keys, compared).of(numbered);
         }
 
+        BatchStream only(int[] ascending) {
+            return Batches.stream(List.of(Batches.keep(numbered, ascending, ascending.length)));
+        }
+
         long bytesAt(int row) {
             return row == KeyTable.NONE ? 0 : RowSizes.of(kept, row);
         }
@@ -134,7 +138,19 @@ final class FittingJoin {
 
     private BatchStream mark(Side left, RowMarks marks) {
         int rows = left.kept.rows();
-        return whole(left, IntStream.range(0, rows).toArray(), none(rows), marks.of(left.canonical(join.leftKeys())));
+        Vector found = marks.of(left.canonical(join.leftKeys()), (leftRows, rightRows, keys, condition) -> {
+            Rel semi = new Rel.Join(
+                    JoinKind.SEMI,
+                    new Rel.Values(left.compared, List.of()),
+                    new Rel.Values(right.compared, List.of()),
+                    keys,
+                    condition,
+                    null);
+            BatchStream matching = whole.sql()
+                    .runOver(semi, List.of(left.only(leftRows), right.only(rightRows)), List.of(LEFT_ROW), 0);
+            return Arrays.stream(numbers(Batches.collect(task.whileWanted(matching), List.of(Type.BIGINT)), 0));
+        });
+        return whole(left, IntStream.range(0, rows).toArray(), none(rows), found);
     }
 
     /** The condition of an inner join on keys may raise, so it meets only the pairs whose keys are equal. */

@@ -95,7 +95,7 @@ sealed interface Folded {
                 return this;
             }
             Batch all = rows.take();
-            Optional<JoinTable> table = JoinTable.of(all, join.right().columns(), join.rightKeys(), roomBytes);
+            Optional<JoinTable> table = JoinTable.of(join, all, join.right().columns(), roomBytes);
             if (table.isEmpty()) {
                 rows.add(all);
             }

@@ -64,11 +64,20 @@ final class Fragment {
 
     /** @param served as for {@link SqlWriter}; it is called before this returns, and adds the inputs */
     Query prepare(Database database, Rel root, List<Column> wanted, Function<Rel, Optional<String>> served) {
+        return database.prepare(select(root, wanted, served), Streams.types(wanted), inputs);
+    }
+
+    /** For a user's own query, whose inputs are all repeatable. */
+    BatchStream runOpaque(
+            Slot slot, Rel root, List<Column> wanted, Function<Rel, Optional<String>> served, boolean apart) {
+        return slot.runOpaque(select(root, wanted, served), Streams.types(wanted), inputs, apart);
+    }
+
+    private String select(Rel root, List<Column> wanted, Function<Rel, Optional<String>> served) {
         Rel result = wanted.isEmpty() || wanted.equals(root.columns())
                 ? root
                 : new Rel.Project(root, wanted.stream().map(Assignment::keep).toList());
-        return database.prepare(
-                new SqlWriter(served, taskIndex, overFrames).select(result), Streams.types(wanted), inputs);
+        return new SqlWriter(served, taskIndex, overFrames).select(result);
     }
 
     /**

@@ -41,7 +41,15 @@ final class FrameTrees {
     /** The rest is for the rows that are being read. */
     private static final double MOST_SHARE = 0.75;
 
+    /** Any window but the one by which the binder numbers a statement's rows. */
+    private static final Pattern WINDOW = Pattern.compile("(?i)(?<!row_number\\(\\) )\\bover\\b");
+
     private FrameTrees() {}
+
+    /** The rows that such a statement's windows meet cannot be counted beforehand. */
+    static boolean mayBeIn(Rel.Opaque statement) {
+        return WINDOW.matcher(statement.sql()).find();
+    }
 
     static boolean canEndTheProcess(Rel rel) {
         return destroyedBytes(rel) > 0;

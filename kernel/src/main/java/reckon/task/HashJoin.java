@@ -1,6 +1,5 @@
 package reckon.task;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,14 +9,17 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Deferred;
+import reckon.columns.KeyRuns;
 import reckon.columns.KeyTable;
 import reckon.columns.RowSizes;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
+import reckon.plan.Type;
 
 /** Probes a {@link JoinTable} with the left rows. Where each of them has one match, their columns are not copied. */
 final class HashJoin implements BatchStream {
@@ -26,6 +28,7 @@ final class HashJoin implements BatchStream {
     private static final long BYTES_PER_BATCH = 4 << 20;
 
     private final JoinKind kind;
+    private final boolean marksNull;
     private final JoinTable table;
     private final BatchStream left;
     private final Canonical keys;
@@ -38,14 +41,23 @@ final class HashJoin implements BatchStream {
     private final List<Rel.JoinKey> keyPairs;
     private final int[] outputOrder;
 
-    // Where a batch with many matches was left off: its next row, and for each row the next match.
     private Batch probes = new Batch(0, List.of());
     private int[] matches = new int[0];
+
+    // Of a batch with many matches, the rows that have more. Each round over them takes one match of each, so that the
+    // reads of their chains overlap, and moves those that stay open to the front.
+    private int[] openRows = new int[0];
+    private int open;
     private int position;
+    private int stillOpen;
     private long widestBytes;
+
+    /** The rows of the batch whose mark is NULL. */
+    private boolean @Nullable [] unknown;
 
     HashJoin(Rel.Join join, JoinTable table, BatchStream left, List<Column> leftLayout, List<Column> wanted) {
         this.kind = join.kind();
+        this.marksNull = marksNull(join);
         this.table = table;
         this.left = left;
         this.keyPairs = join.keys();
@@ -70,18 +82,26 @@ final class HashJoin implements BatchStream {
         this.outputOrder = Batches.positions(wanted, Lists.join(fromLeft, added));
     }
 
+    /** As IN does, for a row without a match if its key or any of the table's is NULL. That needs the whole table. */
+    static boolean marksNull(Rel.Join join) {
+        return join.kind() == JoinKind.MARK && !join.keys().stream().allMatch(Rel.JoinKey::nullsEqual);
+    }
+
     @Override
     public @Nullable Batch next() {
         while (true) {
-            if (position == matches.length) {
+            if (open == 0) {
                 Batch batch = left.next();
                 if (batch == null) {
                     return null;
                 }
-                matches = find(keys.of(batch));
+                try (Scratch scratch = Scratch.open()) {
+                    matches = find(keys.of(scratch.view(batch)));
+                }
                 probes = Batches.pick(batch, leftKept);
-                position = 0;
-                widestBytes = needsSeveralBatches() ? RowSizes.widest(probes) + table.widestRowBytes() : 0;
+                if (needsSeveralBatches()) {
+                    startRounds();
+                }
             }
             Batch joined = needsSeveralBatches() ? someMatches() : wholeBatch();
             if (joined.rows() > 0) {
@@ -96,7 +116,7 @@ final class HashJoin implements BatchStream {
     }
 
     private int[] find(Batch canonicalKeys) {
-        int[] found = table.keys().find(canonicalKeys);
+        int[] found = KeyRuns.find(canonicalKeys, table.keys()::find);
         for (int key = 0; key < keyPairs.size(); key++) {
             boolean[] nulls = canonicalKeys.vector(key).nulls();
             if (nulls != null && !keyPairs.get(key).nullsEqual()) {
@@ -105,11 +125,20 @@ final class HashJoin implements BatchStream {
                 }
             }
         }
+        if (marksNull && table.rows().rows() > 0) {
+            Type type = keyPairs.getFirst().right().type();
+            Batch onlyNull = new Batch(1, List.of(Canonical.of(type, Vectors.nulls(type, 1), 1)));
+            boolean hasNull = table.keys().find(onlyNull)[0] != KeyTable.NONE;
+            Vector key = canonicalKeys.vector(0);
+            unknown = hasNull || key.nulls() != null
+                    ? Vectors.nullsWhere(
+                            found.length, row -> found[row] == KeyTable.NONE && (hasNull || key.isNull(row)))
+                    : null;
+        }
         return found;
     }
 
     private Batch wholeBatch() {
-        position = matches.length;
         return switch (kind) {
             case INNER -> withRight(keep(true), matches);
             case LEFT -> withRight(probes, matches);
@@ -118,7 +147,7 @@ final class HashJoin implements BatchStream {
             case MARK -> {
                 long[] marks = new long[matches.length];
                 Arrays.setAll(marks, row -> matches[row] == KeyTable.NONE ? 0 : 1);
-                yield Batches.extend(probes, List.of(new Vector.Longs(marks, null)));
+                yield Batches.extend(probes, List.of(new Vector.Longs(marks, unknown)));
             }
             case FULL, SINGLE -> throw new IllegalArgumentException(kind + " joins are left to DuckDB");
         };
@@ -129,16 +158,33 @@ final class HashJoin implements BatchStream {
         if (matched && !anyMissing(matches, matches.length)) {
             return probes;
         }
-        int[] rows = new int[matches.length];
-        int unwanted = matched ? 1 : 0;
+        try (Scratch scratch = Scratch.open()) {
+            int[] rows = scratch.ints(matches.length);
+            int count = compact(matches, matched ? 1 : 0, rows);
+            return Deferred.select(probes, Arrays.copyOf(rows, count), count);
+        }
+    }
+
+    private static int compact(int[] matches, int unwanted, int[] rows) {
         int count = 0;
-        for (int row = 0; row < rows.length; row++) {
+        for (int row = 0; row < matches.length; row++) {
             int match = matches[row];
             rows[count] = row;
             matches[count] = match;
             count += (match >>> 31) ^ unwanted;
         }
-        return Deferred.select(probes, rows, count);
+        return count;
+    }
+
+    private void startRounds() {
+        widestBytes = RowSizes.widest(probes) + table.widestRowBytes();
+        openRows = new int[matches.length];
+        if (kind == JoinKind.LEFT) {
+            Arrays.setAll(openRows, row -> row);
+            open = openRows.length;
+        } else {
+            open = compact(matches, 1, openRows);
+        }
     }
 
     private Batch someMatches() {
@@ -147,35 +193,52 @@ final class HashJoin implements BatchStream {
         int count = 0;
         boolean isWide = widestBytes * MATCHES_PER_BATCH > BYTES_PER_BATCH;
         long bytes = 0;
-        while (position < matches.length && count < MATCHES_PER_BATCH && bytes < BYTES_PER_BATCH) {
-            int match = matches[position];
-            if (match != KeyTable.NONE || kind == JoinKind.LEFT) {
-                leftRows[count] = position;
-                rightRows[count++] = match;
-                bytes += isWide ? RowSizes.of(probes, position) + RowSizes.of(rightKept, Math.max(0, match)) : 0;
-            }
-            matches[position] = match == KeyTable.NONE ? match : table.keys().next(match);
-            if (matches[position] == KeyTable.NONE) {
-                position++;
+        while (open > 0 && count < MATCHES_PER_BATCH && bytes < BYTES_PER_BATCH) {
+            int taken = isWide ? 1 : Math.min(open - position, MATCHES_PER_BATCH - count);
+            takePairs(leftRows, rightRows, count, count + taken);
+            bytes += isWide
+                    ? RowSizes.of(probes, leftRows[count]) + RowSizes.of(rightKept, Math.max(0, rightRows[count]))
+                    : 0;
+            count += taken;
+            if (position == open) {
+                open = stillOpen;
+                position = 0;
+                stillOpen = 0;
             }
         }
         return withRight(Batches.gather(probes, leftRows, count), rightRows);
     }
 
+    private void takePairs(int[] leftRows, int[] rightRows, int from, int to) {
+        KeyIndex index = table.keys();
+        int kept = stillOpen;
+        for (int pair = from, at = position; pair < to; pair++, at++) {
+            int row = openRows[at];
+            int match = matches[at];
+            leftRows[pair] = row;
+            rightRows[pair] = match;
+            int next = match == KeyTable.NONE ? match : index.next(match);
+            openRows[kept] = row;
+            matches[kept] = next;
+            kept += ~next >>> 31;
+        }
+        stillOpen = kept;
+        position += to - from;
+    }
+
     private Batch withRight(Batch leftRows, int[] rightRows) {
         int count = leftRows.rows();
         boolean anyMissing = kind == JoinKind.LEFT && anyMissing(rightRows, count);
-        List<Vector> added = new ArrayList<>();
-        for (Vector vector : rightKept.vectors()) {
-            added.add(
-                    anyMissing
-                            ? Vectors.gatherOrNull(vector, rightRows, count)
-                            : Vectors.gather(vector, rightRows, count));
+        Batch right = Deferred.gather(rightKept, rightRows, count, anyMissing);
+        Batch equalKeys = Batches.pick(leftRows, copiedKeys);
+        if (anyMissing && copiedKeys.length > 0) {
+            int[] own = new int[count];
+            for (int row = 0; row < count; row++) {
+                own[row] = row | rightRows[row] >> 31;
+            }
+            equalKeys = Deferred.gather(Deferred.make(equalKeys), own, count, true);
         }
-        for (int key : copiedKeys) {
-            added.add(anyMissing ? whereMatched(leftRows.vector(key), rightRows, count) : leftRows.vector(key));
-        }
-        return Batches.extend(leftRows, added);
+        return Batches.extend(Batches.extend(leftRows, right.vectors()), equalKeys.vectors());
     }
 
     private static boolean anyMissing(int[] matches, int count) {
@@ -184,11 +247,5 @@ final class HashJoin implements BatchStream {
             signs |= matches[i];
         }
         return signs < 0;
-    }
-
-    private static Vector whereMatched(Vector left, int[] rightRows, int count) {
-        int[] rows = new int[count];
-        Arrays.setAll(rows, row -> rightRows[row] < 0 ? KeyTable.NONE : row);
-        return Vectors.gatherOrNull(left, rows, count);
     }
 }

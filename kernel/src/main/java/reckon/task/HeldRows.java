@@ -47,6 +47,7 @@ final class HeldRows implements AutoCloseable {
     private final List<Part> parts = new ArrayList<>();
     private @Nullable FileChannel file;
     private long rows;
+    private long spilledBytes;
     private boolean closed;
 
     HeldRows(MemoryBudget.Share share, Supplier<Path> folder) {
@@ -68,6 +69,10 @@ final class HeldRows implements AutoCloseable {
 
     long rows() {
         return rows;
+    }
+
+    long spilledBytes() {
+        return spilledBytes;
     }
 
     HeldRows addAll(BatchStream more) {
@@ -146,6 +151,7 @@ final class HeldRows implements AutoCloseable {
                 file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
             }
             long offset = file.position();
+            spilledBytes += page.length;
             for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {
                 file.write(bytes);
             }

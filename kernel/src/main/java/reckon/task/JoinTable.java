@@ -1,7 +1,10 @@
 package reckon.task;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
@@ -9,25 +12,43 @@ import reckon.columns.Canonical;
 import reckon.columns.KeyTable;
 import reckon.columns.RowSizes;
 import reckon.columns.Vector;
+import reckon.columns.WordTable;
+import reckon.operators.KeyBits;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Rel;
 
 /**
  * The right side of a join, found by its keys. It never changes, so several tasks may probe it at once.
  *
  * @param layout may lack the keys, whose values are then those of the left rows that match
+ * @param bits by their positions, the values of some of the keys, for a {@link JoinFilter}
  */
 record JoinTable(
-        Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans, long widestRowBytes, int rowsPerKey) {
-    private JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans) {
-        this(rows, layout, keys, spans, RowSizes.widest(rows), keys.isUnique() ? 1 : rowsPerKey(keys, rows.rows()));
+        Batch rows,
+        List<Column> layout,
+        KeyIndex keys,
+        List<Span> spans,
+        SortedMap<Integer, KeyBits> bits,
+        long widestRowBytes,
+        int rowsPerKey) {
+    JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans) {
+        this(
+                rows,
+                layout,
+                keys,
+                spans,
+                Collections.emptySortedMap(),
+                RowSizes.widest(rows),
+                keys.isUnique() ? 1 : rowsPerKey(keys, rows.rows()));
     }
 
     private static int rowsPerKey(KeyIndex keys, int rows) {
-        long lastOfKey = IntStream.range(0, rows)
-                .filter(row -> keys.next(row) == KeyTable.NONE)
-                .count();
-        return (int) (rows / Math.max(1, lastOfKey));
+        int lastOfKey = 0;
+        for (int row = 0; row < rows; row++) {
+            lastOfKey += keys.next(row) >>> 31;
+        }
+        return rows / Math.max(1, lastOfKey);
     }
 
     /** The least and greatest canonical value of a key column. It is all values, unless they are 64 bits and none is NULL. */
@@ -49,6 +70,40 @@ record JoinTable(
         boolean meets(long from, long to) {
             return from <= greatest && to >= least;
         }
+    }
+
+    /** With bits too, if they are wanted and there is ample room for them. */
+    static Optional<JoinTable> of(Rel.Join join, Batch rows, List<Column> layout, long roomBytes) {
+        return of(rows, layout, join.rightKeys(), roomBytes).map(table -> {
+            SortedMap<Integer, KeyBits> bits = new TreeMap<>();
+            int[] positions = Batches.positions(join.rightKeys(), layout);
+            long spareBytes = (roomBytes - table.keys.sizeInBytes()) / 4;
+            for (int key = 0; key < positions.length && JoinFilter.wantsBits(join); key++) {
+                if (layout.get(positions[key]).type().isCounted()
+                        && (bits.size() + 1) * KeyBits.bytesFor(rows.rows()) <= spareBytes) {
+                    bits.put(key, new KeyBits(rows.rows()).add(rows.vector(positions[key]), rows.rows()));
+                }
+            }
+            return new JoinTable(
+                    withWords(table.rows, table.layout, join),
+                    table.layout,
+                    table.keys,
+                    table.spans,
+                    bits,
+                    table.widestRowBytes,
+                    table.rowsPerKey);
+        });
+    }
+
+    /** Texts with a dictionary are never copied, and are routed and grouped by their codes. */
+    private static Batch withWords(Batch rows, List<Column> layout, Rel.Join join) {
+        return new Batch(
+                rows.rows(),
+                IntStream.range(0, layout.size())
+                        .mapToObj(i -> Layouts.contains(join.rightKeys(), layout.get(i))
+                                ? rows.vector(i)
+                                : WordTable.coded(rows.vector(i), rows.rows()))
+                        .toList());
     }
 
     /** Empty if its index needs more than so many bytes. */
@@ -78,6 +133,8 @@ record JoinTable(
     }
 
     long sizeInBytes() {
-        return Batches.sizeInBytes(rows) + keys.sizeInBytes();
+        return Batches.sizeInBytes(rows)
+                + keys.sizeInBytes()
+                + bits.values().stream().mapToLong(KeyBits::sizeInBytes).sum();
     }
 }

@@ -49,7 +49,10 @@ public final class Kernel implements AutoCloseable {
         }
         idle.addAll(this.slots);
         watcher.scheduleWithFixedDelay(
-                () -> this.slots.forEach(Slot::interruptIfCancelled),
+                () -> this.slots.forEach(slot -> {
+                    slot.interruptIfCancelled();
+                    var _ = slot.spilledBytes();
+                }),
                 CANCELLATION_POLL_MILLIS,
                 CANCELLATION_POLL_MILLIS,
                 TimeUnit.MILLISECONDS);

@@ -2,6 +2,7 @@ package reckon.task;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import reckon.columns.Batch;
@@ -9,6 +10,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Hashes;
+import reckon.columns.Scratch;
 import reckon.duck.StatisticFunctions;
 import reckon.operators.Aggregation;
 import reckon.operators.Window;
@@ -49,15 +51,21 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         return switch (rel) {
             case Rel.Aggregate r ->
                 !Aggregation.supports(r)
-                        && r.calls().stream()
-                                .anyMatch(r.keys().isEmpty() ? OneGroup::canSortFor : KeyedQuery::holdsValues);
+                        && (Aggregation.supportsHeld(r)
+                                || r.calls().stream()
+                                        .anyMatch(r.keys().isEmpty() ? OneGroup::canSortFor : KeyedQuery::holdsValues));
             case Rel.Window r ->
                 !Window.supports(r)
-                        && (treeBytesPerRow(r) > 0
-                                || FrameTrees.canEndTheProcess(r)
+                        && (holdsFrames(r)
+                                || LargeWindow.takesFramesAsGroups(r)
                                 || (!r.keys().isEmpty() && isSplittable(r)));
             default -> false;
         };
+    }
+
+    /** Whether DuckDB would build trees of states that must be held against its memory. */
+    static boolean holdsFrames(Rel rel) {
+        return treeBytesPerRow(rel) > 0 || FrameTrees.canEndTheProcess(rel);
     }
 
     /** A call whose bits follow the other partitions must meet the same ones in every attempt. */
@@ -80,8 +88,9 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         return FrameTrees.isOfWholePartition(call, (Rel.Window) rel);
     }
 
-    private static boolean holdsValues(AggregateCall call) {
+    static boolean holdsValues(AggregateCall call) {
         return HOLD_VALUES.contains(call.function())
+                || call.distinct()
                 || !(call.orderBy().isEmpty()
                         || (PICK_A_ROW.contains(call.function())
                                 && call.arguments().size() <= 2));
@@ -101,6 +110,35 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                 return inParts(Streams.followedBy(held.take(), rows), splits);
             }
         }
+        if (held.rows() == 0) {
+            return held.take();
+        }
+        return inJava(held).orElseGet(() -> inDuckDb(held, splits));
+    }
+
+    /** Empty, with the rows still held, if Java lacks a call or the room. */
+    private Optional<BatchStream> inJava(HeldRows held) {
+        if (!(rel instanceof Rel.Aggregate aggregate && Aggregation.supportsHeld(aggregate))) {
+            return Optional.empty();
+        }
+        Aggregation aggregation = new Aggregation(aggregate, layout());
+        MemoryBudget.Share share = task.budget().share();
+        BatchStream rows = task.whileWanted(held.read());
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            try (Scratch scratch = Scratch.open()) {
+                aggregation.add(scratch.view(batch));
+            }
+            if (!share.demand(Aggregates.GROWTH * aggregation.sizeInBytes())) {
+                share.release();
+                return Optional.empty();
+            }
+        }
+        held.close();
+        share.resize(aggregation.sizeInBytes());
+        return Optional.of(Streams.pick(Streams.atEnd(aggregation.finish(), share::release), rel.columns(), wanted));
+    }
+
+    private BatchStream inDuckDb(HeldRows held, int splits) {
         HeldRows results = task.hold();
         try (BatchStream query = sql.runAlone(rel, List.of(task.whileWanted(held.read())), wanted)) {
             results.addAll(query);
@@ -127,15 +165,41 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         }));
     }
 
-    /** If exact statistics would not fit, DuckDB's own do the work. Their last bits follow the plan. */
     private BatchStream alone(HeldRows rows) {
         if (rel instanceof Rel.Aggregate aggregate) {
-            return new OneGroup(task, sql, aggregate, wanted).run(rows);
+            return inJava(rows).orElseGet(() -> new OneGroup(task, sql, aggregate, wanted).run(rows));
         }
+        HeldRows results = task.hold();
+        try (BatchStream query = windowOver(rows)) {
+            results.addAll(query);
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.MEMORY) {
+                throw e;
+            }
+            results.close();
+            if (!(rel instanceof Rel.Window window && LargeWindow.takesFramesAsGroups(window))) {
+                throw framesDoNotFit();
+            }
+            BatchStream inTurn = new LargeWindow(task, sql, window).run(rows.take(), _ -> {
+                throw framesDoNotFit();
+            });
+            return Streams.pick(inTurn, rel.columns(), wanted);
+        }
+        rows.close();
+        return results.take();
+    }
+
+    private ReckonException framesDoNotFit() {
+        List<String> names = Lists.distinct(Lists.map(((Rel.Window) rel).calls(), call -> call.function() + "()"));
+        return Failures.shortage(
+                "the frames of " + String.join(", ", names) + " over one partition do not fit",
+                "use smaller partitions, or aggregate first");
+    }
+
+    /** If exact statistics would not fit, DuckDB's own do the work. Their last bits follow the plan. */
+    private BatchStream windowOver(HeldRows rows) {
         if (!isSafe(rows.rows()) && !isSafe(largestPartition(rows))) {
-            throw new ReckonException(
-                    ReckonException.Kind.MEMORY,
-                    "Out of Memory: the frames of a window's partition do not fit. Give workers more memory, or aggregate first.");
+            throw framesDoNotFit();
         }
         boolean fits =
                 rows.rows() * treeBytesPerRow(rel) * TREE_SHARE <= task.slot().duckBytes();
@@ -144,7 +208,7 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                 call -> fits || OrderSensitivity.onlyRounds(call.call()) || isOfWholePartition(call, rel)
                         ? Statistic.exactly(call)
                         : call);
-        String input = fragment.add(layout(), task.whileWanted(rows.take()));
+        String input = fragment.add(layout(), task.whileWanted(rows.read()));
         return fragment.run(
                 task.slot().database(),
                 rel.mapInputs(_ -> new Rel.Values(layout(), List.of())),

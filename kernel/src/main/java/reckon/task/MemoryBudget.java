@@ -69,6 +69,10 @@ final class MemoryBudget implements AutoCloseable {
         return new Share();
     }
 
+    long spilledBytes() {
+        return held.stream().mapToLong(HeldRows::spilledBytes).sum();
+    }
+
     HeldRows hold(Slot slot) {
         HeldRows rows = new HeldRows(share(), slot::scratch);
         held.add(rows);

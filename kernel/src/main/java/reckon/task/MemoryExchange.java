@@ -37,13 +37,6 @@ final class MemoryExchange {
             }
 
             @Override
-            public long receivedBytes(int edge) {
-                return pages(edge, task).stream()
-                        .mapToLong(page -> page.bytes().length)
-                        .sum();
-            }
-
-            @Override
             public void send(int edge, int partition, byte[] page, int rows) {
                 add(new Partition(edge, partition % mostTasks), task, new Page(page, rows));
             }

@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
 /**
@@ -8,7 +9,7 @@ import reckon.plan.ReckonException;
  *
  * <pre>
  * limit    slots   heap     kept blocks   broadcasts   operators a slot   DuckDB a slot
- * 600 MiB    1     280 MiB     70 MiB       42 MiB         98 MiB            96 MiB
+ * 600 MiB    1     280 MiB     56 MiB       42 MiB         98 MiB            96 MiB
  * 1 GiB      2     577 MiB    144 MiB       87 MiB        101 MiB            99 MiB
  * </pre>
  *
@@ -29,6 +30,9 @@ public record MemorySplit(
     /** A quarter of a small heap would not hold the worker's own objects and a few batches of wide rows. */
     private static final long LEAST_SPARE_HEAP_BYTES = 56L << 20;
 
+    /** Blocks that fill a small heap make every collection a full one, which costs far more than writing them to disk. */
+    private static final long LEAST_KEPT_BYTES = 8L << 20;
+
     /** What the planner may count on. It allows for the fixed part as a share, which is too little in a small worker. */
     public static long plannedBytesPerSlot(long workerBytes, int slots) {
         return Math.min(workerBytes, Math.max(LEAST_BYTES_PER_SLOT, workerBytes - FIXED_BYTES) * 5 / 4) / slots;
@@ -39,12 +43,13 @@ public record MemorySplit(
         if (workerBytes < leastBytes) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
-                    "A worker with %d slots needs at least %d MiB of memory, but its limit is %d MiB"
-                            .formatted(slots, leastBytes >> 20, workerBytes >> 20));
+                    "A worker with %s needs at least %d MiB of memory, but its limit is %d MiB"
+                            .formatted(Plural.of(slots, "slot"), leastBytes >> 20, workerBytes >> 20));
         }
         long heapBytes = (workerBytes - FIXED_BYTES) * 70 / 100;
         long duckBytes = (workerBytes - FIXED_BYTES - heapBytes) * 80 / 100;
         long shared = Math.clamp(heapBytes - LEAST_SPARE_HEAP_BYTES, heapBytes / 3, heapBytes * 3 / 4);
-        return new MemorySplit(heapBytes, shared / 3, shared / 5, shared * 7 / 15 / slots, duckBytes / slots);
+        long keptBytes = Math.min(shared / 3, Math.max(LEAST_KEPT_BYTES, (heapBytes - 2 * LEAST_SPARE_HEAP_BYTES) / 3));
+        return new MemorySplit(heapBytes, keptBytes, shared / 5, shared * 7 / 15 / slots, duckBytes / slots);
     }
 }

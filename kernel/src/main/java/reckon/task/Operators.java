@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -10,12 +11,16 @@ import reckon.columns.RowFilter;
 import reckon.operators.AssignRange;
 import reckon.operators.Dedup;
 import reckon.operators.Numbering;
+import reckon.operators.RankBounds;
 import reckon.operators.Sample;
 import reckon.operators.SieveBits;
 import reckon.operators.Window;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.TopRanks;
+import reckon.plan.revise.Made;
 
 /** Turns a tree of operators into a stream, choosing for each between Java and {@link SqlOperators}. */
 final class Operators {
@@ -24,6 +29,7 @@ final class Operators {
     private final SqlOperators sql;
     private final Joins joins;
     private final Selections selections;
+    private final IdentityHashMap<Rel, TopRanks> topRanks = new IdentityHashMap<>();
 
     Operators(Task task) {
         this.task = task;
@@ -45,11 +51,26 @@ final class Operators {
         return open(rel, rel.columns());
     }
 
-    /** It may leave out the rows that fail the filter, and does if a scan can. */
-    BatchStream openThinned(Rel rel, RowFilter filter, List<Column> wanted) {
-        return selections.reachesScan(rel)
-                ? Streams.lazy(() -> selections.open(rel, List.of(filter), wanted))
-                : open(rel, wanted);
+    /** It may leave out the rows that fail a filter, and does if a scan can. Filters of other columns are ignored. */
+    BatchStream openThinned(Rel rel, List<RowFilter> offered, List<Column> wanted) {
+        List<RowFilter> filters = Lists.filter(
+                offered,
+                filter -> filter.columns().stream().allMatch(column -> Layouts.contains(rel.columns(), column)));
+        if (filters.isEmpty()) {
+            return open(rel, wanted);
+        }
+        if (selections.reachesScan(rel)) {
+            return Streams.lazy(() -> selections.open(rel, filters, wanted));
+        }
+        return switch (rel) {
+            case Rel.Join r
+            when !SqlOperators.runs(r) && Joins.passesFilters(r) ->
+                task.whileWanted(Streams.lazy(() -> watched(joins.open(r, filters, wanted))));
+            case Rel.Project r
+            when !SqlOperators.runs(r) && Projections.passesFilters(r) ->
+                task.whileWanted(Streams.lazy(() -> project(r, Projections.below(r, filters), wanted)));
+            default -> open(rel, wanted);
+        };
     }
 
     private BatchStream start(Rel rel, List<Column> wanted) {
@@ -57,16 +78,17 @@ final class Operators {
             case Rel.Scan _, Rel.Filter _, Rel.Sieve _ -> selections.open(rel, List.of(), wanted);
             case Rel.Receive r -> receive(r, wanted);
             case Rel.Read r -> read(r, wanted);
-            case Rel.Project r -> project(r, wanted);
+            case Rel.Project r -> project(r, List.of(), wanted);
             case Rel.Union r -> union(r, wanted);
-            case Rel.Join r -> joins.open(r, wanted);
+            case Rel.Join r -> watched(joins.open(r, List.of(), wanted));
             case Rel.Dedup r -> dedup(r, List.of(), wanted);
             case Rel.Window r
             when KeyedQuery.suits(r) -> new KeyedQuery(task, sql, r, r.keys(), wanted).run(open(r.input()));
             case Rel.Aggregate r
             when KeyedQuery.suits(r) -> new KeyedQuery(task, sql, r, r.keys(), wanted).run(open(r.input()));
-            case Rel.Window r -> new Blocking(task, sql, r, r.keys(), () -> new Window(r), List.of(), wanted).run(this);
+            case Rel.Window r -> window(r, wanted);
             case Rel.Numbering r -> Streams.pick(number(r), r.columns(), wanted);
+            case Rel.Lookup r -> Streams.pick(new ClaimLookup(task, r).over(open(r.input())), r.columns(), wanted);
             case Rel.AssignRange r ->
                 Streams.pick(Streams.map(open(r.input()), new AssignRange(r, cutsOf(r))::apply), r.columns(), wanted);
             case Rel.Sample r ->
@@ -79,12 +101,53 @@ final class Operators {
             case Rel.SieveBits r -> Streams.pick(summarise(r), r.columns(), wanted);
             case Rel.Opaque r -> sql.opaque(r, wanted);
             case Rel.Aggregate r -> new Aggregates(task, this, sql).open(r, wanted);
-            case Rel.Values _, Rel.Limit _, Rel.Unnest _ -> sql.run(rel, wanted);
+            case Rel.Unnest r -> watched(Series.open(this, sql, r, wanted));
+            case Rel.Values _, Rel.Limit _ -> sql.run(rel, wanted);
         };
     }
 
+    /** No edge counts these rows, so the leader would not learn that a stage of a few tasks is far too small for them. */
+    private BatchStream watched(BatchStream made) {
+        if (attempt.stage().tasks() > Made.FEW_TASKS) {
+            return made;
+        }
+        long[] rows = {0};
+        return Streams.map(made, batch -> {
+            rows[0] += batch.rows();
+            if (rows[0] >= Made.MULTIPLIED_ROWS) {
+                attempt.ports().multiplied();
+            }
+            return batch;
+        });
+    }
+
+    /** Says, before the window is opened, which of its rows are wanted. */
+    void expect(TopRanks top) {
+        topRanks.put(top.window(), top);
+    }
+
+    private BatchStream window(Rel.Window rel, List<Column> wanted) {
+        TopRanks top = topRanks.get(rel);
+        return new Blocking(task, sql, rel, rel.keys(), () -> new Window(rel), List.of(), wanted)
+                .resumeOrRun(top == null ? open(rel.input()) : candidates(top));
+    }
+
+    private BatchStream candidates(TopRanks top) {
+        RankBounds bounds = new RankBounds(top);
+        MemoryBudget.Share share = task.budget().share();
+        long mostBytes = task.budget().limitBytes() / KeyParts.COUNT;
+        return Streams.atEnd(
+                Streams.map(
+                        open(top.window().input()),
+                        batch -> bounds.sizeInBytes() <= mostBytes && share.resize(bounds.sizeInBytes())
+                                ? bounds.thin(batch)
+                                : batch),
+                share::release);
+    }
+
     BatchStream dedup(Rel.Dedup rel, List<RowFilter> filters, List<Column> wanted) {
-        return new Blocking(task, sql, rel, rel.keys(), () -> new Dedup(rel), filters, wanted).run(this);
+        return new Blocking(task, sql, rel, rel.keys(), () -> new Dedup(rel), filters, wanted)
+                .resumeOrRun(open(rel.input()));
     }
 
     /** Deriving them can take as long as a small task, so a worker does it once. */
@@ -109,9 +172,10 @@ final class Operators {
                 : task.steps().read(read.step(), Layouts.corresponding(wanted, read.columns(), read.origins()));
     }
 
-    private BatchStream project(Rel.Project project, List<Column> wanted) {
+    private BatchStream project(Rel.Project project, List<RowFilter> filters, List<Column> wanted) {
         List<Assignment> assignments = Projections.of(project, wanted);
-        return Projections.apply(task, assignments, open(project.input(), Evaluator.reads(assignments)));
+        return Projections.apply(
+                task, assignments, openThinned(project.input(), filters, Evaluator.reads(assignments)));
     }
 
     private BatchStream union(Rel.Union union, List<Column> wanted) {

@@ -9,11 +9,14 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Expressions;
+import reckon.columns.RowFilter;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 
@@ -32,6 +35,24 @@ final class Projections {
 
     static boolean onlyRenames(Rel.Project project) {
         return project.assignments().stream().allMatch(Projections::isColumn);
+    }
+
+    static boolean passesFilters(Rel.Project project) {
+        return project.assignments().stream()
+                .map(Assignment::value)
+                .noneMatch(value -> value.makesChoice() || Raising.canRaise(value));
+    }
+
+    /** Those of the filters whose columns it only passes on, as tests of its input. */
+    static List<RowFilter> below(Rel.Project project, List<RowFilter> filters) {
+        return filters.stream()
+                .filter(filter -> of(project, filter.columns()).stream().allMatch(Projections::isColumn))
+                .map(filter -> Filters.on(
+                        Lists.map(
+                                of(project, filter.columns()),
+                                made -> made.value().reads().getFirst()),
+                        filter))
+                .toList();
     }
 
     static boolean needsDatabase(Assignment assignment) {
@@ -57,13 +78,23 @@ final class Projections {
 
     /** @param input has the columns that the assignments {@link Evaluator#reads} */
     static BatchStream apply(Task task, List<Assignment> assignments, BatchStream input) {
-        return assignments.stream().anyMatch(Projections::needsDatabase)
+        List<Assignment> lacked = Lists.filter(assignments, Projections::needsDatabase);
+        if (lacked.isEmpty()) {
+            return withoutDatabase(
+                    task,
+                    Lists.map(assignments, each -> inTask(each, task.attempt().task())),
+                    input);
+        }
+        List<Column> layout = Evaluator.reads(assignments);
+        List<Column> extended = Lists.join(layout, Lists.map(lacked, Assignment::column));
+        List<Assignment> rest =
+                Lists.map(assignments, each -> lacked.contains(each) ? Assignment.keep(each.column()) : each);
+        return extended.stream().map(Column::id).distinct().count() < extended.size()
                 ? withDatabase(task, assignments, input)
-                : withoutDatabase(
+                : apply(
                         task,
-                        Lists.map(
-                                assignments, each -> inTask(each, task.attempt().task())),
-                        input);
+                        rest,
+                        Streams.pick(Evaluator.open(task, lacked, input, layout), extended, Evaluator.reads(rest)));
     }
 
     /** From the first batch whose numbers are too large for {@link Expressions} on, DuckDB computes after all. */
@@ -71,21 +102,7 @@ final class Projections {
         List<Column> layout = Evaluator.reads(assignments);
         UnaryOperator<Batch> compute =
                 finishing(assignments, layout, List.of(), Lists.filter(assignments, each -> !isColumn(each)));
-        List<Batch> declined = new ArrayList<>();
-        BatchStream computed = () -> {
-            Batch batch = input.next();
-            try {
-                return batch == null ? null : compute.apply(batch);
-            } catch (ArithmeticException _) {
-                declined.add(batch);
-                return null;
-            }
-        };
-        return Streams.concatenate(List.of(
-                () -> computed,
-                () -> declined.isEmpty()
-                        ? () -> null
-                        : withDatabase(task, assignments, Streams.followedBy(Batches.stream(declined), input))));
+        return Streams.untilDeclined(input, compute, rest -> withDatabase(task, assignments, rest));
     }
 
     private static BatchStream withDatabase(Task task, List<Assignment> assignments, BatchStream input) {
@@ -109,7 +126,19 @@ final class Projections {
                         ? Batches.positions(List.copyOf(each.value().reads()), layout)[0]
                         : layout.size() + added.indexOf(each))
                 .toArray();
-        return batch -> Batches.pick(Batches.extend(batch, Lists.map(values, value -> value.apply(batch))), positions);
+        return batch -> {
+            List<Vector> results = new ArrayList<>();
+            try (Scratch scratch = Scratch.open()) {
+                Batch view = scratch.view(batch);
+                for (int i = 0; i < values.size(); i++) {
+                    results.add(
+                            rest.get(i).value() instanceof Expr.Literal
+                                    ? values.get(i).apply(batch)
+                                    : Scratch.keep(values.get(i).apply(view), batch.rows()));
+                }
+            }
+            return Batches.pick(Batches.extend(batch, results), positions);
+        };
     }
 
     private static boolean isColumn(Assignment assignment) {

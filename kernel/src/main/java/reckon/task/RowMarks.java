@@ -1,9 +1,11 @@
 package reckon.task;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
@@ -15,12 +17,18 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 
 /**
- * Answers {@code (a, b) IN (subquery)}. DuckDB compares each row that has a NULL with all of the other side.
+ * Answers {@code (a, b) IN (subquery)}, and an IN with a condition. DuckDB compares each row that has a NULL with all of the
+ * other side, and with a condition every row.
  *
  * <p>Two rows may be equal if they agree wherever neither has a NULL. So the rows of each side are grouped by where their
  * NULLs are, and each pair of groups is a hash join on the other keys.
  */
 final class RowMarks {
+    /** Finds by a semi join which of some left rows match one of some right rows. */
+    interface Matcher {
+        IntStream matching(int[] leftRows, int[] rightRows, List<Rel.JoinKey> keys, Expr condition);
+    }
+
     /** @param nulls the keys that are NULL in all of these rows, of those whose NULLs equal nothing */
     private record Group(BitSet nulls, int[] rows, Batch keys) {}
 
@@ -37,34 +45,46 @@ final class RowMarks {
 
     static boolean suits(Rel.Join join) {
         return join.kind() == Rel.JoinKind.MARK
-                && join.condition().equals(Expr.Literal.TRUE)
-                && join.keys().stream().filter(key -> !key.nullsEqual()).count() > 1
+                && join.keys().stream().filter(key -> !key.nullsEqual()).count()
+                        > (join.condition().equals(Expr.Literal.TRUE) ? 1 : 0)
                 && Joins.hasFlatKeys(join);
     }
 
     /** @param leftKeys canonical */
-    Vector of(Batch leftKeys) {
+    Vector of(Batch leftKeys, Matcher matcher) {
         long[] marks = new long[leftKeys.rows()];
         BitSet unknown = new BitSet();
+        Expr mayHold = new Expr.Compare(Expr.Comparison.DISTINCT, join.condition(), Expr.Literal.FALSE);
         for (Group left : groups(leftKeys)) {
             for (Group right : rights) {
                 task.attempt().checkWanted();
                 int[] known = IntStream.range(0, join.keys().size())
                         .filter(key -> !left.nulls.get(key) && !right.nulls.get(key))
                         .toArray();
-                int[] found = known.length == 0
-                        ? new int[left.rows.length]
-                        : new KeyTable(Batches.pick(right.keys, known)).find(Batches.pick(left.keys, known));
-                for (int i = 0; i < found.length; i++) {
-                    if (found[i] != KeyTable.NONE && known.length == join.keys().size()) {
-                        marks[left.rows[i]] = 1;
-                    } else if (found[i] != KeyTable.NONE) {
-                        unknown.set(left.rows[i]);
-                    }
+                IntConsumer mark = known.length == join.keys().size() ? row -> marks[row] = 1 : unknown::set;
+                if (join.condition().equals(Expr.Literal.TRUE)) {
+                    withEqualKeys(left, right, known).forEach(mark);
+                    continue;
+                }
+                List<Rel.JoinKey> keys =
+                        Arrays.stream(known).mapToObj(join.keys()::get).toList();
+                matcher.matching(left.rows, right.rows, keys, mayHold).forEach(unknown::set);
+                if (known.length == join.keys().size()) {
+                    matcher.matching(left.rows, right.rows, keys, join.condition())
+                            .forEach(mark);
                 }
             }
         }
         return new Vector.Longs(marks, Vectors.nullsWhere(marks.length, row -> marks[row] == 0 && unknown.get(row)));
+    }
+
+    private static IntStream withEqualKeys(Group left, Group right, int[] known) {
+        int[] found = known.length == 0
+                ? new int[left.rows.length]
+                : new KeyTable(Batches.pick(right.keys, known)).find(Batches.pick(left.keys, known));
+        return IntStream.range(0, found.length)
+                .filter(i -> found[i] != KeyTable.NONE)
+                .map(i -> left.rows[i]);
     }
 
     private List<Group> groups(Batch keys) {

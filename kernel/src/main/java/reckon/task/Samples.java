@@ -1,8 +1,13 @@
 package reckon.task;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Deferred;
+import reckon.operators.Repeats;
 import reckon.operators.Sample;
 import reckon.plan.Rel;
 
@@ -13,6 +18,9 @@ import reckon.plan.Rel;
 final class Samples {
     /** With less, a task whose budget is spent would make a pass for every batch. */
     private static final long FREE_BYTES = 4 << 20;
+
+    private static final long BYTES_PER_TAG = Integer.BYTES + Repeats.BYTES_PER_ROW;
+    private static final int LEAST_BATCH_ROWS = 1024;
 
     private final Task task;
     private final Sample sample;
@@ -29,12 +37,35 @@ final class Samples {
     }
 
     static BatchStream of(Task task, Rel.Sample rel, BatchStream rows) {
+        return counted(task, rel, Batches.coalesce(candidates(task, new Sample(rel), rows), LEAST_BATCH_ROWS));
+    }
+
+    /** All rows, unless they fit in memory. Then few are left, and the table stays small. */
+    private static BatchStream candidates(Task task, Sample sample, BatchStream rows) {
+        MemoryBudget.Share share = task.budget().share();
+        Queue<Batch> held = new ArrayDeque<>();
+        Queue<int[]> tags = new ArrayDeque<>();
+        BatchStream again = Streams.atEnd(held::poll, share::release);
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            Batch kept = Deferred.toHold(batch);
+            held.add(kept);
+            long bytes = share.bytes() + Deferred.heldBytes(kept) + BYTES_PER_TAG * batch.rows();
+            if (bytes > task.budget().limitBytes() / 4 || !share.resize(bytes)) {
+                return Streams.followedBy(again, rows);
+            }
+            tags.add(sample.tagsOf(kept));
+        }
+        Repeats repeats = new Repeats(List.copyOf(tags));
+        return Streams.map(again, batch -> sample.candidates(batch, tags.remove(), repeats));
+    }
+
+    private static BatchStream counted(Task task, Rel.Sample rel, BatchStream rows) {
         Samples pass = new Samples(task, rel);
         // The second part must not keep this pass's table alive.
         HeldRows later = pass.later;
         return Streams.concatenate(List.of(
                 () -> Streams.atEnd(Streams.map(rows, pass::take), pass.share::release),
-                () -> later.rows() == 0 ? () -> null : of(task, rel, task.whileWanted(later.take()))));
+                () -> later.rows() == 0 ? () -> null : counted(task, rel, task.whileWanted(later.take()))));
     }
 
     private Batch take(Batch batch) {

@@ -7,12 +7,15 @@ import reckon.columns.BatchStream;
 import reckon.columns.RowFilter;
 import reckon.input.scan.Scanner;
 import reckon.input.store.PageCache;
+import reckon.operators.KeyBits;
+import reckon.operators.RankBounds;
 import reckon.operators.Sieve;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
+import reckon.plan.TopRanks;
 
 /**
  * Collects the tests that Java can make from a chain of filters, sieves and renamings, so that the rows that pass are
@@ -23,7 +26,8 @@ record Selections(Task task, Operators operators) {
     BatchStream open(Rel rel, List<RowFilter> above, List<Column> wanted) {
         return switch (rel) {
             case Rel.Scan r -> scan(r, above, wanted);
-            case Rel.Sieve r -> open(r.input(), before(List.of(sieve(r)), above), wanted);
+            case Rel.Sieve r ->
+                open(r.input(), before(r.shape().listsKeys() ? List.of(listed(r)) : sieve(r).filters(), above), wanted);
             case Rel.Dedup r -> Streams.lazy(() -> operators.dedup(r, above, wanted));
             case Rel.Filter r when !SqlOperators.runs(r) -> filter(r, above, wanted);
             case Rel.Project r
@@ -62,6 +66,11 @@ record Selections(Task task, Operators operators) {
     }
 
     private BatchStream filter(Rel.Filter filter, List<RowFilter> above, List<Column> wanted) {
+        Optional<Rel> joined = TestedJoin.withFilter(filter.input(), filter.predicate());
+        if (joined.isPresent()) {
+            return open(joined.get(), above, wanted);
+        }
+        TopRanks.of(filter).filter(RankBounds::suits).ifPresent(operators::expect);
         Filters terms = Filters.of(filter.predicate());
         List<RowFilter> filters = before(terms.compiled(), above);
         if (terms.rest().isEmpty()) {
@@ -90,17 +99,44 @@ record Selections(Task task, Operators operators) {
         return Streams.pick(open(input, below, distinct), distinct, picked);
     }
 
+    private RowFilter listed(Rel.Sieve rel) {
+        Sharing sharing = task.sharing();
+        KeyBits bits = sharing.findOrBuild(
+                        sharing.key(KeyBits.class, rel.bits(), List.of(), List.of()),
+                        () -> Optional.of(bitsOf(rel.bits())),
+                        KeyBits::sizeInBytes)
+                .orElseThrow();
+        makeRoom(bits.sizeInBytes());
+        return bits.on(rel.keys().getFirst());
+    }
+
+    private KeyBits bitsOf(Rel keys) {
+        HeldRows held = task.hold();
+        long[] rows = {0};
+        Streams.forEach(operators.open(keys), batch -> {
+            rows[0] += batch.rows();
+            held.add(batch);
+        });
+        KeyBits bits = new KeyBits(rows[0]);
+        Streams.forEach(task.whileWanted(held.take()), batch -> bits.add(batch.vector(0), batch.rows()));
+        return bits;
+    }
+
+    /** A sieve cannot spill, and a smaller one would pass other rows than another attempt's. So all else makes room. */
+    private void makeRoom(long bytes) {
+        if (!task.sharing().cache().canKeep(bytes)) {
+            task.budget().share().occupy(bytes);
+        }
+    }
+
     private Sieve sieve(Rel.Sieve rel) {
         Sharing sharing = task.sharing();
         Sieve sieve = sharing.findOrBuild(
                         sharing.key(Sieve.class, rel.bits(), rel.keys(), List.of()),
-                        () -> Optional.of(new Sieve(rel.keys(), operators.open(rel.bits()))),
+                        () -> Optional.of(new Sieve(rel.keys(), rel.shape(), operators.open(rel.bits()))),
                         Sieve::sizeInBytes)
                 .orElseThrow();
-        if (!sharing.cache().canKeep(sieve.sizeInBytes())) {
-            // It cannot spill, and a smaller one would pass other rows than another attempt's. So all else makes room.
-            task.budget().share().occupy(sieve.sizeInBytes());
-        }
+        makeRoom(sieve.sizeInBytes());
         return sieve;
     }
 
@@ -120,6 +156,11 @@ record Selections(Task task, Operators operators) {
                 filters,
                 (query, types) -> task.slot().database().query(query, types),
                 cached);
+        if (!sharing.decideOnce(
+                sharing.key(Boolean.class, scan, scan.columns(), List.of()),
+                () -> new Coverage(attempt.plan(), scan.source()).restsOn(attempt.stage()))) {
+            scanner.hashOnlyWhatItDecodes();
+        }
         task.add(scanner, scan.source());
         return Streams.pick(task.whileWanted(scanner), layout, wanted);
     }

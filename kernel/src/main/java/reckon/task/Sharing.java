@@ -54,7 +54,7 @@ record Sharing(Attempt attempt, Steps steps, BroadcastCache cache) {
             case Rel.Join r -> r.condition().isSameInEveryTask();
             case Rel.Aggregate _, Rel.Dedup _, Rel.Window _, Rel.Union _, Rel.Limit _, Rel.AssignRange _ -> true;
             case Rel.Scan _, Rel.Values _, Rel.Unnest _, Rel.Numbering _, Rel.Opaque _ -> false;
-            case Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
+            case Rel.Lookup _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
         };
         return itself && rel.inputs().stream().allMatch(this::isSameInEveryTask);
     }

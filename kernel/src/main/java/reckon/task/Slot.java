@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,9 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.BatchStream;
 import reckon.duck.Database;
+import reckon.duck.Input;
+import reckon.duck.QueryProcess;
 import reckon.input.scan.Scanner;
+import reckon.plan.Type;
 import reckon.sql.Databases;
 
 /**
@@ -29,12 +35,14 @@ final class Slot {
     private final Path scratch;
     private final long duckBytes;
     private Databases.@Nullable Settings settings;
-    // The watcher's thread reads these three, under the slot's lock.
+    // The watcher's thread reads these four, under the slot's lock.
     private @Nullable Attempt attempt;
     private @Nullable Database database;
     private @Nullable Database opaqueDatabase;
 
+    private @Nullable QueryProcess opaqueProcess;
     private boolean databaseChecked;
+    private long spilledBytes;
 
     Slot(Path scratch, long duckBytes) {
         this.scratch = scratch;
@@ -43,6 +51,7 @@ final class Slot {
 
     synchronized void begin(Attempt next) {
         attempt = next;
+        spilledBytes = 0;
     }
 
     synchronized void end() {
@@ -67,7 +76,22 @@ final class Slot {
             if (opaqueDatabase != null) {
                 opaqueDatabase.interrupt();
             }
+            if (opaqueProcess != null) {
+                opaqueProcess.close();
+            }
         }
+    }
+
+    /** The most that DuckDB had on disk whenever this was called during the attempt. */
+    synchronized long spilledBytes() {
+        File[] files = attempt == null || !databaseChecked
+                ? null
+                : scratch.resolve(SPILL_FOLDER).toFile().listFiles();
+        if (files != null) {
+            spilledBytes = Math.max(
+                    spilledBytes, Stream.of(files).mapToLong(File::length).sum());
+        }
+        return spilledBytes;
     }
 
     long duckBytes() {
@@ -96,15 +120,34 @@ final class Slot {
         return database;
     }
 
-    /** For a user's own query, which relies on the whole optimiser and reads no file. */
-    synchronized Database openOpaqueDatabase() {
-        String timeZone = Objects.requireNonNull(attempt).run().timeZone();
-        opaqueDatabase = Database.open(new Databases.Settings(
-                1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), Databases.WRITTEN_SQL_DISABLES));
-        return opaqueDatabase;
+    /**
+     * Starts a user's own query, which relies on the whole optimiser and reads no file.
+     *
+     * @param apart whether it gets a process of its own
+     */
+    BatchStream runOpaque(String sql, List<Type> types, List<Input> inputs, boolean apart) {
+        Database opened;
+        synchronized (this) {
+            String timeZone = Objects.requireNonNull(attempt).run().timeZone();
+            Databases.Settings written = new Databases.Settings(
+                    1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), Databases.WRITTEN_SQL_DISABLES);
+            if (apart) {
+                opaqueProcess = new QueryProcess(written, sql, types, inputs);
+                return opaqueProcess;
+            }
+            opened = Database.open(written);
+            opaqueDatabase = opened;
+        }
+        return opened.prepare(sql, types, inputs);
     }
 
     synchronized void closeOpaqueDatabase() {
+        if (opaqueProcess != null) {
+            opaqueProcess.close();
+            opaqueProcess = null;
+            File[] left = scratch.resolve("opaque").toFile().listFiles();
+            Stream.ofNullable(left).flatMap(Stream::of).forEach(File::delete);
+        }
         if (opaqueDatabase != null) {
             opaqueDatabase.close();
             opaqueDatabase = null;

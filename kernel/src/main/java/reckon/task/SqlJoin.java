@@ -20,7 +20,7 @@ import reckon.sql.lower.MarkJoins;
  * @param join its inputs only name the columns of the two streams
  */
 record SqlJoin(Task task, SqlOperators sql, Rel.Join join, List<Column> wanted) {
-    private static final int SPLITS = 3;
+    static final int SPLITS = 3;
     /** With fewer right rows, comparing a left row with all of them takes no longer than sorting it. */
     static final int LEAST_SORTED_ROWS = 2000;
 

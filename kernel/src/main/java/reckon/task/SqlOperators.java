@@ -5,10 +5,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import reckon.columns.Batch;
 import reckon.columns.BatchStream;
+import reckon.columns.Batches;
 import reckon.operators.Aggregation;
 import reckon.operators.Window;
 import reckon.plan.Column;
+import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 
 /** The operators that DuckDB runs, gathered into as few queries as they can be. */
@@ -24,25 +27,51 @@ final class SqlOperators {
     /** Whether the operator is the root of a query. Filters and projections stay on the side of their input. */
     static boolean runs(Rel rel) {
         return switch (rel) {
-            case Rel.Values _, Rel.Limit _, Rel.Unnest _ -> true;
-            case Rel.Aggregate r -> !KeyedQuery.suits(r) && (!Aggregation.supports(r) || belongsToQuery(r.input()));
+            case Rel.Values _, Rel.Limit _ -> true;
+            case Rel.Unnest r -> !Series.suits(r);
+            case Rel.Aggregate r -> !KeyedQuery.suits(r) && !Aggregation.supports(r);
             case Rel.Filter r -> runs(r.input());
             case Rel.Project r -> runs(r.input());
             case Rel.Join _ -> false;
             case Rel.Window r -> !KeyedQuery.suits(r) && !Window.supports(r);
             case Rel.Scan _, Rel.Receive _, Rel.Read _, Rel.Union _, Rel.Dedup _, Rel.Numbering _ -> false;
-            case Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _, Rel.Opaque _ -> false;
+            case Rel.Lookup _, Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _, Rel.Opaque _ -> false;
         };
     }
 
     /** Below a query, a projection that computes is part of it too: its values need not come out and go in again. */
     private static boolean belongsToQuery(Rel rel) {
+        // A query takes all columns of its inputs, and those of an unnest include the list, once for each element.
         return runs(rel)
+                || rel instanceof Rel.Unnest
                 || (rel instanceof Rel.Project project
                         && project.assignments().stream().anyMatch(Projections::needsDatabase));
     }
 
+    /** Most tasks of a check that passes have no rows, and opening a database for them would delay the run's end. */
     BatchStream run(Rel root, List<Column> wanted) {
+        Rel input = root;
+        while (belongsToQuery(input) && makesNothingOfNothing(input)) {
+            input = input.inputs().getFirst();
+        }
+        if (belongsToQuery(input)) {
+            return run(root, wanted, operators::open);
+        }
+        BatchStream rows = operators.open(input);
+        Batch first = rows.next();
+        return first == null
+                ? Batches.stream(List.of())
+                : run(root, wanted, _ -> Streams.followedBy(Batches.stream(List.of(first)), rows));
+    }
+
+    private static boolean makesNothingOfNothing(Rel rel) {
+        return rel instanceof Rel.Filter
+                || rel instanceof Rel.Project
+                || (rel instanceof Rel.Limit limit && limit.count() > 0)
+                || (rel instanceof Rel.Aggregate aggregate && !aggregate.keys().isEmpty());
+    }
+
+    private BatchStream run(Rel root, List<Column> wanted, Function<Rel, BatchStream> inputs) {
         Fragment fragment = new Fragment(task.attempt().task());
         return fragment.run(
                 task.slot().database(),
@@ -50,7 +79,7 @@ final class SqlOperators {
                 wanted,
                 rel -> belongsToQuery(rel)
                         ? Optional.empty()
-                        : Optional.of(fragment.add(rel.columns(), operators.open(rel))));
+                        : Optional.of(fragment.add(rel.columns(), inputs.apply(rel))));
     }
 
     /** Runs one operator on streams that have the columns of its inputs. */
@@ -89,9 +118,14 @@ final class SqlOperators {
             selects.add(fragment.addRepeatable(table.columns(), rows::read));
         }
         try {
-            BatchStream result =
-                    fragment.run(task.slot().openOpaqueDatabase(), overPlaceholders(opaque), wanted, inTurn(selects));
+            BatchStream result = fragment.runOpaque(
+                    task.slot(), overPlaceholders(opaque), wanted, inTurn(selects), FrameTrees.mayBeIn(opaque));
             return task.hold().addAll(result).take();
+        } catch (ReckonException e) {
+            throw Failures.ifShortage(
+                    e,
+                    "a statement that runs whole on one worker, since " + opaque.reason() + ", does not fit",
+                    "move its windows and large steps into views");
         } finally {
             task.slot().closeOpaqueDatabase();
             tables.forEach(HeldRows::close);

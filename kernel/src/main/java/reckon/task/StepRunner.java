@@ -99,7 +99,14 @@ final class StepRunner {
 
     private BatchStream alsoTo(Edge edge, long bufferBytes, BatchStream rows, List<Column> layout) {
         Router router = new Router(edge, task.attempt().task(), task.attempt().ports(), bufferBytes);
-        return Streams.atEnd(alsoTo(router::add, edge.columns(), rows, layout), () -> sent.add(router.finish()));
+        BatchStream passed;
+        if (SortedBroadcast.suits(edge, task.attempt().plan())) {
+            var sorted = new SortedBroadcast(edge, router::add, bufferBytes);
+            passed = Streams.atEnd(alsoTo(sorted::add, edge.columns(), rows, layout), sorted::flush);
+        } else {
+            passed = alsoTo(router::add, edge.columns(), rows, layout);
+        }
+        return Streams.atEnd(passed, () -> sent.add(router.finish()));
     }
 
     private static BatchStream alsoTo(Consumer<Batch> sink, List<Column> taken, BatchStream rows, List<Column> layout) {
@@ -133,10 +140,11 @@ final class StepRunner {
                 .findFirst()
                 .orElseThrow();
         Staging staging = Staging.open(task.attempt().run(), task.slot().scratch());
-        Staging.File file =
-                staging.create(name, task.attempt().name(), task.attempt().task());
-        created.add(file);
-        BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
-        files.add(TableFiles.write(task, table, all, file));
+        var parts = new FileParts(first, rows, staging.fileBytes());
+        for (int turn = task.attempt().task(); parts.hasMore(); turn++) {
+            Staging.File file = staging.create(name, task.attempt().name(), turn);
+            created.add(file);
+            files.add(TableFiles.write(task, table, parts, file));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package reckon.task;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -42,6 +43,22 @@ final class Streams {
             }
             return null;
         };
+    }
+
+    /** Like {@link #map}, but from the first batch for which the step throws {@link ArithmeticException}, another takes over. */
+    static BatchStream untilDeclined(BatchStream input, UnaryOperator<Batch> step, UnaryOperator<BatchStream> other) {
+        List<Batch> declined = new ArrayList<>();
+        BatchStream taken = map(() -> declined.isEmpty() ? input.next() : null, batch -> {
+            try {
+                return step.apply(batch);
+            } catch (ArithmeticException _) {
+                declined.add(batch);
+                return new Batch(0, List.of());
+            }
+        });
+        return followedBy(
+                taken,
+                lazy(() -> declined.isEmpty() ? () -> null : other.apply(followedBy(Batches.stream(declined), input))));
     }
 
     static BatchStream pick(BatchStream input, List<Column> layout, List<Column> wanted) {

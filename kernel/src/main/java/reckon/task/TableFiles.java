@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -17,12 +20,15 @@ import reckon.columns.RowSizes;
 import reckon.columns.Vector;
 import reckon.duck.Database;
 import reckon.duck.Input;
+import reckon.operators.BatchSort;
 import reckon.output.ParquetWriter;
 import reckon.output.SparkSchema;
 import reckon.plan.Column;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
+import reckon.plan.Trials;
 import reckon.plan.Type;
+import reckon.plan.index.Claims;
 import reckon.sql.Databases;
 import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
@@ -30,13 +36,16 @@ import reckon.warehouse.Staging;
 
 /** Writes the Parquet files of output tables. They are closed, but not synced. */
 public final class TableFiles {
+    private static final int KEYS_A_BLOCK = 4_096;
+    private static final long SORTING_BYTES_A_ROW = 48;
+
     private TableFiles() {}
 
     /** The file that stands for a table without rows: it has only the schema. */
-    public static void writeEmpty(StagePlan.Table table, Path file) {
+    public static void writeEmpty(String runId, StagePlan.Table table, Path file) {
         if (ParquetWriter.supports(table.columns())) {
             try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-                writeFlat(table, () -> null, out, 0);
+                var _ = new ParquetWriter(table.columns(), out, 0).finish(notesOf(runId));
                 return;
             } catch (IOException e) {
                 throw ReckonException.of("write " + file, e);
@@ -44,40 +53,64 @@ public final class TableFiles {
         }
         Path folder = file.toAbsolutePath().resolveSibling("");
         try (Database database = Database.open(Databases.Settings.reading(List.of(folder)))) {
-            copy(database, table, () -> null, file, 1);
+            copy(database, runId, table, () -> null, file, 1);
         }
     }
 
-    static Computed.Written write(Task task, StagePlan.Table table, BatchStream rows, Staging.File file) {
+    static Computed.Written write(Task task, StagePlan.Table table, FileParts rows, Staging.File file) {
         try (CheckedOutputStream out = new CheckedOutputStream(
                 Files.newOutputStream(file.path(), StandardOpenOption.CREATE_NEW), new CRC32C())) {
+            String runId = task.attempt().run().runId();
             long count = ParquetWriter.supports(table.columns())
-                    ? writeFlat(table, rows, out, task.budget().limitBytes() / 8)
-                    : copyThroughPipe(task.slot(), table, rows, out);
+                    ? writeFlat(task, table, rows, out)
+                    : copyThroughPipe(task.slot(), runId, table, rows, out);
             return new Computed.Written(file, count, (int) out.getChecksum().getValue());
         } catch (IOException e) {
             throw ReckonException.of("write " + file.path(), e);
         }
     }
 
-    private static long writeFlat(StagePlan.Table table, BatchStream rows, OutputStream out, long bufferBytes)
+    /** Each batch becomes a row group, whose ends tell a lookup whether to read it. */
+    private static BatchStream inBlocks(Task task, StagePlan.Table table, BatchStream rows) {
+        return new Portions(task, rows, SORTING_BYTES_A_ROW).through(portion -> {
+            Batch sorted = BatchSort.of(Batches.concatenate(portion), table.columns());
+            return Batches.stream(IntStream.iterate(0, from -> from < sorted.rows(), from -> from + KEYS_A_BLOCK)
+                    .mapToObj(from -> Batches.slice(sorted, from, Math.min(KEYS_A_BLOCK, sorted.rows() - from)))
+                    .toList());
+        });
+    }
+
+    private static long writeFlat(Task task, StagePlan.Table table, FileParts rows, OutputStream out)
             throws IOException {
+        boolean isSorted = Claims.isSortedTable(table.name());
+        long bufferBytes = isSorted ? 0 : task.budget().limitBytes() / 8;
         ParquetWriter writer = new ParquetWriter(table.columns(), out, bufferBytes);
-        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-            writer.add(batch);
+        if (isSorted) {
+            BatchStream blocks = inBlocks(task, table, rows);
+            for (Batch block = blocks.next(); block != null; block = blocks.next()) {
+                writer.add(block);
+            }
+        } else {
+            rows.fill(writer, bufferBytes);
         }
-        return writer.finish();
+        return writer.finish(notesOf(task.attempt().run().runId()));
+    }
+
+    /** A trial's file says what it is, wherever it is copied to. */
+    private static SortedMap<String, String> notesOf(String runId) {
+        return new TreeMap<>(Trials.isTrial(runId) ? Map.of(Trials.LABEL, Trials.NOTICE) : Map.of());
     }
 
     /** The slot's database outlives runs, so it is not allowed into any run's staging folder. */
-    private static long copyThroughPipe(Slot slot, StagePlan.Table table, BatchStream rows, OutputStream out)
-            throws IOException {
+    private static long copyThroughPipe(
+            Slot slot, String runId, StagePlan.Table table, BatchStream rows, OutputStream out) throws IOException {
         Path pipe = slot.scratch().resolve("table.pipe");
-        return NamedPipe.through(pipe, out, () -> copy(slot.database(), table, rows, pipe, slot.duckBytes() / 8));
+        return NamedPipe.through(
+                pipe, out, () -> copy(slot.database(), runId, table, rows, pipe, slot.duckBytes() / 8));
     }
 
     private static long copy(
-            Database database, StagePlan.Table table, BatchStream rows, Path file, long rowGroupBytes) {
+            Database database, String runId, StagePlan.Table table, BatchStream rows, Path file, long rowGroupBytes) {
         List<Column> columns = table.columns();
         List<String> names =
                 IntStream.range(0, columns.size()).mapToObj(i -> "c" + i).toList();
@@ -88,10 +121,11 @@ public final class TableFiles {
                         names.get(i),
                         columns.get(i).type()))
                 .collect(Collectors.joining(", "));
-        String footer = SparkSchema.of(columns)
-                .map(schema ->
-                        ", KV_METADATA {" + Sql.literal(SparkSchema.FOOTER_KEY) + ": " + Sql.literal(schema) + "}")
-                .orElse("");
+        SortedMap<String, String> notes = notesOf(runId);
+        SparkSchema.of(columns).ifPresent(schema -> notes.put(SparkSchema.FOOTER_KEY, schema));
+        String pairs =
+                Sql.commas(notes.entrySet(), note -> Sql.literal(note.getKey()) + ": " + Sql.literal(note.getValue()));
+        String footer = notes.isEmpty() ? "" : ", KV_METADATA {" + pairs + "}";
         String sql = "COPY (SELECT " + select + " FROM " + Input.table(0) + ") TO "
                 + Sql.literal(file.toAbsolutePath().normalize().toString()) + " (FORMAT parquet, USE_TMP_FILE false"
                 + ", PRESERVE_ORDER false, ROW_GROUP_SIZE_BYTES " + rowGroupBytes

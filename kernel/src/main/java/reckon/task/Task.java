@@ -146,14 +146,15 @@ final class Task implements AutoCloseable {
                         .flatMap(numbering -> numbering.drawn().stream())
                         .toList(),
                 scanners.entrySet().stream()
-                        .filter(_ -> !attempt.stage().onlySamples())
                         .filter(scan -> !attempt.plan()
                                 .sources()
                                 .get(scan.getValue())
                                 .spec()
                                 .published())
                         .map(scan -> scan.getKey().scanned(scan.getValue()))
-                        .toList());
+                        .map(scan -> attempt.stage().onlySamples() ? scan.asSample() : scan)
+                        .toList(),
+                budget.spilledBytes() + slot.spilledBytes());
     }
 
     @Override

@@ -101,9 +101,7 @@ final class WarmUpPlan {
                 rightKeys,
                 List.of(AggregateCall.of(total, "sum", price.ref()), AggregateCall.of(count, "count_star")));
         Rel unique = new Rel.Dedup(send(totals, new Edge.Routing.Broadcast(), 1), rightKeys, List.of(), List.of(total));
-        List<Rel.JoinKey> pairs = IntStream.range(0, keys.size())
-                .mapToObj(key -> new Rel.JoinKey(keys.get(key), rightKeys.get(key), false))
-                .toList();
+        List<Rel.JoinKey> pairs = Rel.JoinKey.pairs(keys, rightKeys, false);
         Rel join = new Rel.Join(kind, left, unique, pairs, Expr.Literal.TRUE, null);
         return Rel.Project.keep(join, Lists.join(left.columns(), List.of(total, count)));
     }

@@ -186,7 +186,16 @@ class DatabaseTest {
 
     private static long threads() throws IOException {
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            return threads.count();
+            return threads.filter(thread -> !comesAndGoes(thread)).count();
+        }
+    }
+
+    /** The JVM starts collectors and compilers when it needs them, and on a large machine dozens at once. */
+    private static boolean comesAndGoes(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).matches("(?s)(VM Thread|GC Thread|G1 |C[12] Compiler).*");
+        } catch (IOException ended) {
+            return true;
         }
     }
 

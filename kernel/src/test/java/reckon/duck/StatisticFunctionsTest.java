@@ -146,7 +146,7 @@ class StatisticFunctionsTest {
 
     private static String call(String function, Statistic statistic) {
         return function
-                + (States.of(statistic).arguments() == 2
+                + (statistic.arguments() == 2
                         ? "(y, x)"
                         : statistic == Statistic.PRODUCT ? "(sign(y) + y / 1e5)" : "(y)");
     }

@@ -11,6 +11,13 @@ import reckon.plan.ReckonException.Kind;
 
 class FailuresTest {
     @ParameterizedTest
+    @CsvSource({"THROTTLED", "UNREACHABLE"})
+    void anUploadInPartsPassesOnTheStoresOutage(Kind kind) {
+        var failure = new UncheckedIOException(new IOException(new ReckonException(kind, "Cannot write a part")));
+        assertThat(Failures.explain(failure, "a write").kind()).isEqualTo(kind);
+    }
+
+    @ParameterizedTest
     @CsvSource({"No space left on device, DISK_FULL", "Disk quota exceeded, DISK_FULL", "Input/output error, TRANSIENT"
     })
     void aFailedWriteIsAFullDiskOrWorthAnotherAttempt(String message, Kind kind) {

@@ -280,11 +280,6 @@ class KernelTest {
             }
 
             @Override
-            public long receivedBytes(int edge) {
-                return 0;
-            }
-
-            @Override
             public void send(int edge, int partition, byte[] page, int rows) {
                 onSend.run();
             }

@@ -2,6 +2,7 @@ package reckon.task;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ import reckon.plan.TaskReport;
  */
 public final class LocalExecution implements AutoCloseable {
     /** @param receivedRows over all edges that the task reads, without broadcasts */
-    public record FinishedTask(int stage, int task, TaskReport report, long receivedRows, double seconds) {}
+    public record FinishedTask(
+            int stage, int task, TaskReport report, long receivedRows, double seconds, long processorNanos) {}
 
     private final Path scratch;
     private final Kernel kernel;
@@ -98,6 +100,7 @@ public final class LocalExecution implements AutoCloseable {
 
     private FinishedTask runTask(StagePlan plan, RunSettings settings, Stage stage, int task, MemoryExchange exchange) {
         long startNanos = System.nanoTime();
+        long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         TaskReport report = kernel.run(
                         plan,
                         settings,
@@ -107,7 +110,13 @@ public final class LocalExecution implements AutoCloseable {
                         foldedAhead(stage, task, exchange.ports(task, () -> false)))
                 .store();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        return new FinishedTask(stage.id(), task, report, receivedRows(exchange, stage, task), seconds);
+        return new FinishedTask(
+                stage.id(),
+                task,
+                report,
+                receivedRows(exchange, stage, task),
+                seconds,
+                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - usedNanos);
     }
 
     /** Tasks take turns to find none, some or all of their pages folded, or a state that has been lost. */
@@ -153,11 +162,6 @@ public final class LocalExecution implements AutoCloseable {
         }
 
         @Override
-        public long receivedBytes(int edge) {
-            return ports.receivedBytes(edge);
-        }
-
-        @Override
         public void send(int edge, int partition, byte[] page, int rows) {
             ports.send(edge, partition, page, rows);
         }
@@ -182,7 +186,7 @@ public final class LocalExecution implements AutoCloseable {
                 .filter(file -> file.table().equals(table.name()))
                 .toList();
         if (files.isEmpty()) {
-            TableFiles.writeEmpty(table, folder.resolve("part-0.parquet"));
+            TableFiles.writeEmpty("local", table, folder.resolve("part-0.parquet"));
         }
         for (int i = 0; i < files.size(); i++) {
             Files.move(Path.of(files.get(i).location()), folder.resolve("part-" + i + ".parquet"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,29 @@ class ScarceMemoryTest {
                         .orElseThrow()
                         .sizeInBytes())
                 .isBetween(2500L, 2600L);
+    }
+
+    @Test
+    void flagsAreIndexedABatchAtATimeUnlessAKeyRepeatsOrRoomIsShort() {
+        List<Column> layout = List.of(new Column(0, "key", Type.BIGINT), new Column(1, "class", Type.BIGINT));
+        Batch first = new Batch(2, List.of(longs(10, 7_000), longs(3, 3)));
+        Batch second =
+                new Batch(2, List.of(longs(-5, 11), new Vector.Longs(new long[] {5, 0}, new boolean[] {false, true})));
+        var unique = new StreamedTable(() -> Batches.stream(List.of(first, second)), layout, layout.subList(0, 1));
+
+        JoinTable table = unique.build(4_000).orElseThrow();
+        Vector.Longs classes = (Vector.Longs) table.rows().vector(0);
+        assertThat(IntStream.of(table.keys().find(new Batch(6, List.of(longs(-5, 10, 11, 12, 7_000, 7_001)))))
+                        .mapToObj(row -> row < 0 ? "none" : classes.isNull(row) ? "NULL" : "" + classes.values()[row]))
+                .containsExactly("5", "3", "NULL", "none", "3", "none");
+        assertThat(unique.build(3_000)).isEmpty();
+        assertThat(new StreamedTable(() -> Batches.stream(List.of(first, second, first)), layout, layout.subList(0, 1))
+                        .build(4_000))
+                .isEmpty();
+    }
+
+    private static Vector longs(long... values) {
+        return new Vector.Longs(values, null);
     }
 
     @Test

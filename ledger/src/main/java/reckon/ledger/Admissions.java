@@ -1,11 +1,13 @@
 package reckon.ledger;
 
+import java.util.Collections;
 import java.util.Optional;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
+import reckon.plan.Trials;
 import reckon.plan.night.Night;
 
 /** The rules by which a submission becomes a run. */
@@ -23,21 +25,23 @@ final class Admissions {
         if (earlier.isPresent()) {
             return attach(admit, earlier.get());
         }
-        Optional<Refused> refused =
-                unlessReplaceable(admit.key(), admit.profile()).or(() -> unlessFirstBill(admit));
+        Optional<Refused> refused = unlessReplaceable(admit.key(), admit.profile())
+                .or(() -> unlessFirstBill(admit))
+                .or(() -> book.unlessRoomFor(admit.terms().priority()));
         if (refused.isPresent()) {
             return refused.get();
         }
-        if (book.undecided().size() >= LedgerState.MAX_UNDECIDED_RUNS) {
-            return new Refused(
-                    Reason.TOO_MANY_RUNS, LedgerState.MAX_UNDECIDED_RUNS + " runs are already queued or running");
-        }
+
         String id = book.newRunId(admit.admittedAtMillis());
+        id = admit.terms().isTrial() ? Trials.idOf(id) : id;
         queue(Run.queued(id, admit).plus(0, entries), admit);
         return new Reply.Admitted(book.runById(id).orElseThrow(), false);
     }
 
     private static Reply attach(Command.Admit admit, Run run) {
+        if (run.isTrial() != admit.terms().isTrial()) {
+            return new Refused(Reason.KEY_TAKEN, "'%s' is the name of a trial. Use another key.".formatted(run.key()));
+        }
         if (run.retention() != Retention.KEPT) {
             return run.state() == State.VOID ? Refused.isVoid(run.key()) : Refused.retired(run.key());
         }
@@ -51,7 +55,7 @@ final class Admissions {
         return unlessRepeated(admit, run).<Reply>map(refused -> refused).orElse(new Reply.Admitted(run, true));
     }
 
-    /** The run keeps its id and its place in the queue. */
+    /** The run keeps its id, its terms and its place in the queue. */
     Reply replan(Run run, Command.Admit admit) {
         if (run.state() != State.QUEUED) {
             return new Reply.Changed(run);
@@ -60,13 +64,17 @@ final class Admissions {
         if (refused.isPresent()) {
             return refused.get();
         }
-        queue(Run.queued(run.id(), admit).plus(run.rounds() + 1, run.logEntries()), admit);
+        queue(Run.queued(run.id(), admit.on(run.terms())).plus(run.rounds() + 1, run.logEntries()), admit);
         return new Reply.Changed(book.runById(run.id()).orElseThrow());
     }
 
     private void queue(Run run, Command.Admit admit) {
         book.put(run);
+        int number = book.execution(run.id()).map(Execution::number).orElse(0);
         book.plan(run.id(), admit.plan(), admit.seen());
+        if (number != 0) {
+            book.begin(run.id(), number, Collections.emptySortedMap());
+        }
         turns.startWhatMayRun();
     }
 
@@ -91,8 +99,10 @@ final class Admissions {
     private Optional<Refused> unlessFirstBill(Command.Admit admit) {
         boolean mayChange =
                 book.undecided().stream().anyMatch(open -> open.profile().replaces() != null)
-                        || !admit.seen().equals(book.published().seenBy(admit.profile()));
-        return mayChange ? Optional.empty() : IndexRules.beforeStart(book, admit.profile());
+                        || !book.published().isCurrent(admit.profile(), admit.seen());
+        return mayChange
+                ? Optional.empty()
+                : IndexRules.beforeStart(book, admit.profile(), admit.terms().isTrial());
     }
 
     /** What the ledger can tell of a repeated key. Whether its files have the same content is for the leader to check. */

@@ -2,7 +2,6 @@ package reckon.ledger;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
@@ -40,8 +40,12 @@ final class Book implements LedgerView {
             List<Run> superseded,
             List<TicketRecord> tickets,
             List<Amendment.Batch> amendments,
-            Measurements measurements) {
+            List<RunCheck> checks,
+            Measurements measurements,
+            List<Token> tokens) {
         Stored {
+            tokens = Objects.requireNonNullElse(tokens, List.of());
+            checks = Objects.requireNonNullElse(checks, List.of());
             measurements = Objects.requireNonNullElse(measurements, Measurements.NONE);
             amendments = Objects.requireNonNullElse(amendments, List.of());
             superseded = Objects.requireNonNullElse(superseded, List.of());
@@ -57,10 +61,11 @@ final class Book implements LedgerView {
 
     private final List<String> ledgerIds = new ArrayList<>();
     private final SortedMap<String, Long> series = new TreeMap<>();
-    private final Map<String, Run> runsById = new LinkedHashMap<>();
-    private final Map<String, String> idsByKey = new HashMap<>();
+    private LayeredMap<Run> runsById = new LayeredMap<>();
+    private LayeredMap<String> idsByKey = new LayeredMap<>();
     private final Map<String, Execution> executions = new LinkedHashMap<>();
     private final Map<String, Publication> unpublished = new LinkedHashMap<>();
+    private final Map<String, Run> trials = new LinkedHashMap<>();
     private final List<Refusal> refusals = new ArrayList<>();
     private final SortedMap<String, Remake> remakes = new TreeMap<>();
     /** The latest failed runs whose keys have run again, by id. */
@@ -70,6 +75,11 @@ final class Book implements LedgerView {
     /** Oldest first. */
     private List<Amendment.Batch> amendments = List.of();
 
+    /** By the run's id. No rule reads them, so a copy has none. */
+    private final SortedMap<String, RunCheck> checks = new TreeMap<>();
+
+    private final SortedMap<String, Token> tokens = new TreeMap<>();
+
     private Measurements measurements = Measurements.NONE;
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
@@ -78,25 +88,40 @@ final class Book implements LedgerView {
     /** Made from the runs when it is next needed. */
     private @Nullable PublishedRuns published;
 
+    private @Nullable PublishedRuns publishedButLatest;
+    private @Nullable List<Run> failed;
+
     Book() {}
 
     Book(Stored stored) {
-        load(stored);
+        this(List.of(), stored);
     }
 
+    /** @param older the runs that {@link #storedFrom} has left out */
+    Book(List<Run> older, Stored stored) {
+        load(older, stored);
+    }
+
+    /** The records of ended runs are many, so it shares them. */
     Book copy() {
-        Book copy = new Book(stored());
+        Book copy = new Book(stored(List.of(), List.of()));
+        copy.runsById = runsById.settled().copy();
+        copy.idsByKey = idsByKey.settled().copy();
+        copy.executions.putAll(executions);
+        copy.trials.putAll(trials);
         copy.published = published;
+        copy.publishedButLatest = publishedButLatest;
         return copy;
     }
 
-    private void load(Stored stored) {
+    private void load(List<Run> older, Stored stored) {
         ledgerIds.clear();
-        published = null;
+        failed = null;
+        forgetPublished();
         ledgerIds.addAll(stored.ledgerIds());
         appliedIndex = stored.appliedIndex();
         series.putAll(stored.series());
-        for (Run run : stored.runs()) {
+        for (Run run : Lists.join(older, stored.runs())) {
             store(run);
             Execution execution = stored.executions().get(run.id());
             if (execution != null) {
@@ -108,17 +133,29 @@ final class Book implements LedgerView {
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
         measurements = stored.measurements();
+        stored.tokens().forEach(token -> tokens.put(token.name(), token));
         amendments = List.copyOf(stored.amendments());
+        stored.checks().forEach(check -> checks.put(check.runId(), check));
         stored.superseded().forEach(run -> superseded.put(run.id(), run));
         stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
     }
 
     Stored stored() {
+        return storedFrom(0);
+    }
+
+    /** Without so many of the oldest runs. */
+    Stored storedFrom(int firstRun) {
+        List<Run> runs = runs();
+        return stored(runs.subList(firstRun, runs.size()), List.copyOf(checks.values()));
+    }
+
+    private Stored stored(List<Run> runs, List<RunCheck> allChecks) {
         return new Stored(
                 List.copyOf(ledgerIds),
                 appliedIndex,
                 series(),
-                runs(),
+                runs,
                 new TreeMap<>(executions),
                 unpublished(),
                 refusals(),
@@ -127,7 +164,9 @@ final class Book implements LedgerView {
                 List.copyOf(superseded.values()),
                 List.copyOf(tickets.values()),
                 amendments,
-                measurements);
+                allChecks,
+                measurements,
+                tokens());
     }
 
     /** Begins a decision. */
@@ -154,6 +193,10 @@ final class Book implements LedgerView {
     Run put(Run run) {
         make(new Change.Recorded(run));
         return run;
+    }
+
+    void drop(Run trial) {
+        make(new Change.Dropped(trial.id()));
     }
 
     /** Gives a queued run its plan. */
@@ -191,7 +234,9 @@ final class Book implements LedgerView {
     /** Ends an undecided run as refused. */
     Run turnAway(Run run, String error, String summary) {
         Run.Result result = Run.Result.refusal(error, summary);
-        note(new Refusal(run.key(), run.admittedAtMillis(), result.error()));
+        if (!run.isTrial()) {
+            note(new Refusal(run.key(), run.admittedAtMillis(), result.error()));
+        }
         return put(run.in(Run.State.FAILED, result));
     }
 
@@ -201,6 +246,14 @@ final class Book implements LedgerView {
 
     void note(Measurements all) {
         make(new Change.Measured(all));
+    }
+
+    void note(RunCheck check) {
+        make(new Change.Checked(check));
+    }
+
+    void note(Token token) {
+        make(new Change.TokenChanged(token));
     }
 
     void note(TicketRecord ticket) {
@@ -220,9 +273,10 @@ final class Book implements LedgerView {
     /** Logs are replayed by this, so what it does with a change must stay as it is. */
     void store(Change change) {
         switch (change) {
-            case Change.Baseline baseline -> load(baseline.book());
+            case Change.Baseline baseline -> load(List.of(), baseline.book());
             case Change.Identified identified -> ledgerIds.add(identified.ledgerId());
             case Change.Recorded recorded -> store(recorded.run());
+            case Change.Dropped(String runId) -> forget(runId);
             case Change.Planned planned ->
                 executions.put(planned.runId(), Execution.queued(planned.plan(), planned.seen()));
             case Change.Begun begun ->
@@ -236,9 +290,11 @@ final class Book implements LedgerView {
                 amendments = Stream.concat(amendments.stream(), Stream.of(batch))
                         .sorted(Amendment.Batch.OLDEST_FIRST)
                         .toList();
-                published = null;
+                forgetPublished();
             }
             case Change.Measured measured -> measurements = measured.measurements();
+            case Change.Checked(RunCheck check) -> checks.put(check.runId(), check);
+            case Change.TokenChanged(Token token) -> tokens.put(token.name(), token);
             case Change.Bound bound -> warehouse = bound.mark();
             case Change.TurnedAway(Refusal refusal) -> {
                 refusals.add(refusal);
@@ -251,28 +307,63 @@ final class Book implements LedgerView {
         }
     }
 
+    /** {@link #copy} must copy whatever this derives. */
     private void store(Run run) {
         String earlier = idsByKey.put(run.key(), run.id());
         if (earlier != null && !earlier.equals(run.id())) {
             Run former = Objects.requireNonNull(runsById.remove(earlier));
+            failed = null;
+            if (isInPublished(former)) {
+                forgetPublished();
+            }
             if (former.state() == Run.State.FAILED) {
                 keepLatest(superseded, earlier, former, SUPERSEDED_KEPT);
             }
             executions.remove(earlier);
+            trials.remove(earlier);
             unpublished.remove(earlier);
             remakes.remove(earlier);
         }
         Run before = runsById.put(run.id(), run);
-        if (run.state().isCommitted()
-                || run.state() == Run.State.VOID
-                || (before != null && before.state().isCommitted())) {
-            published = null;
+        if (run.isTrial()) {
+            trials.put(run.id(), run);
+        }
+        if (run.state() == Run.State.FAILED || (before != null && before.state() == Run.State.FAILED)) {
+            failed = null;
+        }
+        if (isInPublished(run) || (before != null && before.state().isCommitted())) {
+            republish(run, before);
         }
         if (!run.state().isUndecided() && run.state() != Run.State.COMMITTED) {
             executions.remove(run.id());
             unpublished.remove(run.id());
             remakes.remove(run.id());
         }
+    }
+
+    private static boolean isInPublished(Run run) {
+        return run.state().isCommitted() || run.state() == Run.State.VOID;
+    }
+
+    /** The usual change is to the latest run, and takes no pass over the others. */
+    private void republish(Run run, @Nullable Run before) {
+        boolean isLatest = runs().reversed().stream()
+                .takeWhile(other -> !other.id().equals(run.id()))
+                .noneMatch(Book::isInPublished);
+        PublishedRuns earlier = before != null && isInPublished(before) ? publishedButLatest : published;
+        published = isLatest && earlier != null ? earlier.followedBy(run).orElse(null) : null;
+        publishedButLatest = published == null ? null : earlier;
+    }
+
+    private void forgetPublished() {
+        published = null;
+        publishedButLatest = null;
+    }
+
+    private void forget(String runId) {
+        failed = null;
+        Optional.ofNullable(runsById.remove(runId)).ifPresent(run -> idsByKey.remove(run.key()));
+        trials.remove(runId);
     }
 
     private static <T> void keepLatest(SequencedMap<String, T> kept, String name, T value, int most) {
@@ -323,14 +414,22 @@ final class Book implements LedgerView {
 
     @Override
     public List<Run> runs() {
-        return List.copyOf(runsById.values());
+        return runsById.values();
     }
 
     @Override
     public List<Run> failed() {
-        return Stream.concat(superseded.values().stream(), runsById.values().stream())
-                .filter(run -> run.state() == Run.State.FAILED)
-                .toList();
+        if (failed == null) {
+            failed = Stream.concat(superseded.values().stream(), runsById.values().stream())
+                    .filter(run -> run.state() == Run.State.FAILED)
+                    .toList();
+        }
+        return failed;
+    }
+
+    @Override
+    public List<Run> trials() {
+        return List.copyOf(trials.values());
     }
 
     @Override
@@ -373,10 +472,7 @@ final class Book implements LedgerView {
     public PublishedRuns published() {
         if (published == null) {
             published = new PublishedRuns(
-                    runsById.values().stream()
-                            .filter(run -> run.state().isCommitted() || run.state() == Run.State.VOID)
-                            .toList(),
-                    amendments);
+                    runsById.values().stream().filter(Book::isInPublished).toList(), amendments);
         }
         return published;
     }
@@ -387,8 +483,18 @@ final class Book implements LedgerView {
     }
 
     @Override
+    public Optional<RunCheck> checkOf(String runId) {
+        return Optional.ofNullable(checks.get(runId));
+    }
+
+    @Override
     public Measurements measurements() {
         return measurements;
+    }
+
+    @Override
+    public List<Token> tokens() {
+        return List.copyOf(tokens.values());
     }
 
     @Override
@@ -437,7 +543,7 @@ final class Book implements LedgerView {
             return wasAdmitted(runId) ? RunFate.FAILED : RunFate.OPEN;
         }
         return switch (run.state()) {
-            case QUEUED, RUNNING, COMMITTED -> RunFate.OPEN;
+            case QUEUED, RUNNING, COMMITTED, TRIED -> RunFate.OPEN;
             case PUBLISHED -> RunFate.PUBLISHED;
             case FAILED, VOID -> RunFate.FAILED;
         };

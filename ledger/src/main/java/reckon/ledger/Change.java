@@ -23,6 +23,9 @@ sealed interface Change {
     /** In place of its key's earlier run. What its state no longer needs is dropped. */
     record Recorded(Run run) implements Change {}
 
+    /** The run is forgotten, and its key is free. */
+    record Dropped(String runId) implements Change {}
+
     record Planned(String runId, byte[] plan, List<String> seen) implements Change {}
 
     /** An execution of the run's plan, without any item. */
@@ -33,6 +36,9 @@ sealed interface Change {
     record Awaited(Publication publication) implements Change {}
 
     record Remaking(String runId, @Nullable Remake remake) implements Change {}
+
+    /** In place of the one with its name. */
+    record TokenChanged(Token token) implements Change {}
 
     record Bound(WarehouseMark mark) implements Change {}
 
@@ -47,4 +53,7 @@ sealed interface Change {
 
     /** In place of the earlier ones. */
     record Measured(Measurements measurements) implements Change {}
+
+    /** In place of the run's last. */
+    record Checked(RunCheck check) implements Change {}
 }

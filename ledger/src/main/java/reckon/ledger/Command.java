@@ -41,11 +41,29 @@ public sealed interface Command {
             long deadlineMillis,
             byte[] plan,
             RunProfile profile,
-            List<String> seen)
+            List<String> seen,
+            Terms terms)
             implements Command {
         public Admit {
+            terms = Objects.requireNonNullElse(terms, Terms.NORMAL);
             profile = Objects.requireNonNullElse(profile, RunProfile.UNRECORDED);
             seen = Objects.requireNonNullElse(seen, List.of());
+        }
+
+        public Admit(
+                String key,
+                String digest,
+                boolean drawsNumbers,
+                long admittedAtMillis,
+                long deadlineMillis,
+                byte[] plan,
+                RunProfile profile,
+                List<String> seen) {
+            this(key, digest, drawsNumbers, admittedAtMillis, deadlineMillis, plan, profile, seen, Terms.NORMAL);
+        }
+
+        public Admit on(Terms other) {
+            return new Admit(key, digest, drawsNumbers, admittedAtMillis, deadlineMillis, plan, profile, seen, other);
         }
 
         /** Of a run whose tables are not known. */
@@ -97,6 +115,9 @@ public sealed interface Command {
     /** Forgets every item of an execution and starts the next. Answered by {@link Reply.Changed}. */
     record Restart(String runId, long term, int execution) implements Step {}
 
+    /** A {@link Restart} with another plan for the same input. A committed run keeps the plan that made its files. */
+    record Revise(String runId, long term, int execution, byte[] plan) implements Step {}
+
     /**
      * Commits a run. Answered by {@link Reply.Changed}, also when it is repeated.
      *
@@ -127,6 +148,23 @@ public sealed interface Command {
             this(runId, term, execution, seriesSeen, drawn, files, summary, null);
         }
     }
+
+    /**
+     * Ends a trial whose output can be read, if it breaks no rule that a commit would. Answered by {@link Reply.Changed},
+     * also when it is repeated.
+     */
+    record EndTrial(
+            String runId,
+            long term,
+            int execution,
+            SortedMap<String, Long> drawn,
+            String summary,
+            String output,
+            long nowMillis)
+            implements Step {}
+
+    /** Forgets a trial that has ended, so that its files can go. */
+    record Expire(String runId) implements Command {}
 
     /** Ends a run that is not committed. Answered by {@link Reply.Changed}. */
     record Fail(String runId, long term, String error, String summary) implements Step {}
@@ -203,6 +241,14 @@ public sealed interface Command {
 
     /** Adds what the leader has measured since it last did so. No run waits for it. */
     record Measure(Measurements news) implements Command {}
+
+    /** Notes what a reading of a published run's every byte has found. */
+    record Check(RunCheck check) implements Command {}
+
+    /** Adds a named token. */
+    record Grant(Token token) implements Command {}
+
+    record Revoke(String name) implements Command {}
 
     /** Once it is applied, a local read sees everything that was committed before it was submitted. */
     record NoOp() implements Command {}

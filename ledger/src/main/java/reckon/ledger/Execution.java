@@ -16,7 +16,7 @@ import reckon.ledger.Reply.Verdict;
  * What the ledger holds for an undecided run besides its record. It is a stored format.
  *
  * @param seen the sorted ids of the runs that {@code published/} showed to the plan
- * @param number from 0; each restart adds one
+ * @param number from 0; each restart adds one, and a run that loses its turn goes on at the next thousand
  * @param series where the series stood when the run's turn came; empty while it is queued
  * @param agreed the accepted items, by name
  */
@@ -27,6 +27,8 @@ public record Execution(
         SortedMap<String, Long> series,
         SortedMap<String, Item> agreed,
         SortedSet<String> lost) {
+    private static final int NUMBERS_A_TURN = 1000;
+
     public Execution {
         seen = Objects.requireNonNullElse(seen, List.of());
     }
@@ -42,6 +44,16 @@ public record Execution(
                 Collections.emptySortedMap(),
                 Collections.emptySortedMap(),
                 Collections.emptySortedSet());
+    }
+
+    /** How often the run has started again since it last got its turn. */
+    public int restarts() {
+        return number % NUMBERS_A_TURN;
+    }
+
+    /** Never the next number, whose execution may inherit the work of this one. */
+    int nextTurn() {
+        return ((number + 1) / NUMBERS_A_TURN + 1) * NUMBERS_A_TURN;
     }
 
     Execution begun(int newNumber, SortedMap<String, Long> seriesSeen) {

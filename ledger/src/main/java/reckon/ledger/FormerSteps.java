@@ -31,7 +31,8 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
                 entries,
                 Run.Result.NONE,
                 admit.profile(),
-                Retention.KEPT));
+                Retention.KEPT,
+                Terms.NORMAL));
         book.plan(id, admit.plan(), admit.seen());
         return run;
     }

@@ -23,15 +23,22 @@ final class IndexRules {
     private final Book book;
     private final Indexes indexes;
     private final RunProfile profile;
+    private final boolean isTrial;
 
-    private IndexRules(Book book, RunProfile profile) {
+    private IndexRules(Book book, RunProfile profile, boolean isTrial) {
+        this.isTrial = isTrial;
         this.book = book;
         this.profile = profile;
         indexes = book.published().indexes();
     }
 
-    static Optional<Refused> beforeStart(Book book, RunProfile profile) {
-        return new IndexRules(book, profile).judge(profile.use().series());
+    static Optional<Refused> beforeStart(Book book, RunProfile profile, boolean isTrial) {
+        return new IndexRules(book, profile, isTrial).judge(profile.use().series());
+    }
+
+    /** A trial has held no turn, so its workers have compared with the claims that stood at its start. */
+    static Optional<Refused> atEndOfTrial(Book book, RunProfile profile, Collection<String> series) {
+        return new IndexRules(book, profile, true).judge(series);
     }
 
     /** @param seen what the run's plan has seen */
@@ -40,7 +47,7 @@ final class IndexRules {
                 .filter(item -> item.startsWith(Indexes.VERSION_PREFIX))
                 .findFirst();
         return compared.equals(book.published().indexes().versionFor(profile))
-                ? new IndexRules(book, profile).judge(series)
+                ? new IndexRules(book, profile, false).judge(series)
                 : Optional.of(
                         new Refused(
                                 Reason.CLAIMS_MOVED,
@@ -51,14 +58,13 @@ final class IndexRules {
         if (profile.indexes() == null) {
             return Optional.empty();
         }
-        List<Run> sharing =
-                Lists.filter(book.published().standingBeside(profile.replaces()), run -> Indexes.drewFrom(run, series));
+        List<Run> sharing = book.published().drawingFrom(series, profile.replaces());
         List<Claims> claims = profile.use().claims();
         return Stream.of(
                         claims.stream().map(this::otherColumns),
                         book.published().find(profile.replaces()).stream().map(this::released),
-                        sharing.reversed().stream().map(run -> undeclared(run, series)),
-                        claims.stream().map(own -> unadopted(own.index(), sharing, series)),
+                        indexes.oneOfEachKind(sharing).stream().map(run -> undeclared(run, series)),
+                        claims.stream().map(own -> unadopted(own.index(), series)),
                         sharing.reversed().stream().limit(1).map(run -> unguarded(run, series)),
                         claims.stream().map(this::violation))
                 .flatMap(objections -> objections.flatMap(Optional::stream))
@@ -105,16 +111,18 @@ final class IndexRules {
                 %s record the exception with `reckon index adopt FILE --skip`.""".formatted(run.key(), seriesOf(run, series), index, statementOf(index), exception));
     }
 
-    private Optional<String> unadopted(String index, List<Run> sharing, Collection<String> series) {
+    private Optional<String> unadopted(String index, Collection<String> series) {
         // Without a series, only its tables tell which runs came before a pipeline's first with the index.
-        boolean isFirst = indexes.entriesOf(index).stream()
-                .noneMatch(entry -> entry.run().profile().use().declared().contains(index));
-        List<Run> earlier =
-                isFirst && series.isEmpty() && profile.use().seriesPrefixes().isEmpty()
-                        ? indexes.adoptable(profile, index)
-                        : sharing;
+        List<Run> earlier = series.isEmpty() && profile.use().seriesPrefixes().isEmpty() && isFirstWith(index)
+                ? indexes.adoptable(profile, index)
+                : Lists.filter(indexes.withoutEntry(index), run -> Indexes.drewFrom(run, series));
+        // A trial adopts nothing, and is told which runs it has left out.
+        List<Run> excused = isTrial ? indexes.adoptable(profile, index) : List.of();
         return Optional.of(Lists.filter(
-                        earlier, run -> indexes.lacks(run, index) && !run.key().equals(profile.replaces())))
+                        earlier,
+                        run -> !excused.contains(run)
+                                && indexes.lacks(run, index)
+                                && !run.key().equals(profile.replaces())))
                 .filter(lacking -> !lacking.isEmpty())
                 .map(lacking ->
                         ("%d earlier run(s) of %s have no claims in the unique index %s, so their rows could be billed"
@@ -130,6 +138,11 @@ final class IndexRules {
                                                         "', '",
                                                         "'",
                                                         lacking.size() > NAMED_RUNS ? "' and more" : "'"))));
+    }
+
+    private boolean isFirstWith(String index) {
+        return book.published().all().stream()
+                .noneMatch(run -> run.profile().use().declared().contains(index));
     }
 
     private Optional<String> unguarded(Run run, Collection<String> series) {

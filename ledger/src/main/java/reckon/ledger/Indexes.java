@@ -5,12 +5,15 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
@@ -25,7 +28,7 @@ import reckon.plan.night.Night;
 /** The unique indexes at one moment: what the committed runs claimed, as amended since. It never changes. */
 public final class Indexes {
     /** Sets {@link #versionFor} apart from the ids of the runs that a plan has seen. */
-    static final String VERSION_PREFIX = "claims ";
+    static final String VERSION_PREFIX = "claims: ";
 
     public enum Origin {
         DECLARED,
@@ -39,11 +42,29 @@ public final class Indexes {
 
     private final PublishedRuns runs;
     /** By index, and then by the run's key. */
-    private final SortedMap<String, Map<String, Entry>> entries = new TreeMap<>();
+    private final SortedMap<String, LayeredMap<Entry>> entries = new TreeMap<>();
 
     private final Map<String, List<KeyColumn>> columns = new HashMap<>();
     private final List<IndexHistory.Held> everHeld = new ArrayList<>();
     private final Set<Amendment> exemptions = new HashSet<>();
+
+    /** By the run's key, as {@link #declaredBy} has them. Runs with the same indexes share one list. */
+    private final LayeredMap<List<String>> declared;
+
+    private final Map<List<String>, List<String>> kinds = new HashMap<>();
+
+    /** The keys that an amendment names, but no run has yet. */
+    private final Set<String> awaited = new HashSet<>();
+
+    /** A night asks the same questions several times, and each takes a pass over all runs. */
+    private final Map<Question, IndexHistory> histories = new ConcurrentHashMap<>();
+
+    private final Map<Question, Long> sums = new ConcurrentHashMap<>();
+
+    private record WithoutEntry(String index) {}
+
+    private record Question(
+            String index, @Nullable String key, @Nullable String replaces) {}
 
     Indexes(PublishedRuns runs, List<Amendment.Batch> amendments) {
         this.runs = runs;
@@ -51,10 +72,59 @@ public final class Indexes {
             run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
         }
         amendments.forEach(batch -> batch.amendments().forEach(this::apply));
+        entries.values().forEach(LayeredMap::settled);
+        LayeredMap<List<String>> byKey = new LayeredMap<>();
+        runs.all().forEach(run -> byKey.put(run.key(), kindOf(run)));
+        declared = byKey.settled();
+    }
+
+    private Indexes(Indexes earlier, Run run, PublishedRuns runs) {
+        this.runs = runs;
+        earlier.entries.forEach(
+                (index, byKey) -> entries.put(index, byKey.copy().settled()));
+        columns.putAll(earlier.columns);
+        everHeld.addAll(earlier.everHeld);
+        exemptions.addAll(earlier.exemptions);
+        kinds.putAll(earlier.kinds);
+        awaited.addAll(earlier.awaited);
+        run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
+        declared = earlier.declared.copy().settled();
+        declared.put(run.key(), kindOf(run));
+        earlier.histories.forEach((question, known) -> {
+            if (question.key == null && question.replaces == null) {
+                Optional<IndexHistory.Held> own = heldBy(question.index, run.key());
+                List<IndexHistory.Held> standing = own.map(held -> PublishedRuns.with(known.standing(), held))
+                        .orElse(known.standing());
+                histories.put(
+                        question,
+                        new IndexHistory(question.index, columnsOf(question.index), standing, null, List.of()));
+                Optional.ofNullable(earlier.sums.get(question))
+                        .ifPresent(sum ->
+                                sums.put(question, sum + sumOf(own.stream().toList())));
+            }
+        });
+    }
+
+    /** As {@link PublishedRuns#followedBy}. Amendments count after all runs, so this is empty if that order could matter. */
+    Optional<Indexes> followedBy(Run run, PublishedRuns now) {
+        boolean isPlain = !awaited.contains(run.key())
+                && run.profile().use().claims().stream()
+                        .allMatch(claims -> claims.columns().equals(columns.get(claims.index())));
+        return isPlain ? Optional.of(new Indexes(this, run, now)) : Optional.empty();
+    }
+
+    private List<String> kindOf(Run run) {
+        List<String> own = Lists.filter(
+                names(),
+                index -> entryOf(index, run.key())
+                        .filter(entry -> entry.origin != Origin.SKIPPED)
+                        .isPresent());
+        return kinds.computeIfAbsent(own, _ -> own);
     }
 
     private void apply(Amendment amendment) {
         String index = amendment.index();
+        keyIn(amendment).filter(key -> runs.find(key).isEmpty()).ifPresent(awaited::add);
         switch (amendment) {
             case Amendment.Adopted adopted -> put(index, adopted.run(), Origin.ADOPTED, adopted.claims());
             case Amendment.Skipped skipped -> {
@@ -68,12 +138,24 @@ public final class Indexes {
         }
     }
 
+    private static Optional<String> keyIn(Amendment amendment) {
+        return switch (amendment) {
+            case Amendment.Adopted adopted -> Optional.of(adopted.run());
+            case Amendment.Skipped skipped -> Optional.of(skipped.run());
+            case Amendment.Forgotten forgotten -> Optional.of(forgotten.run());
+            case Amendment.Exempted _ -> Optional.empty();
+        };
+    }
+
     private void put(String index, String key, Origin origin, @Nullable Claims claims) {
         runs.find(key).ifPresent(run -> {
-            entries.computeIfAbsent(index, _ -> new HashMap<>()).put(key, new Entry(run, origin, claims));
+            entries.computeIfAbsent(index, _ -> new LayeredMap<>()).put(key, new Entry(run, origin, claims));
             if (claims != null) {
                 // Only an adoption into an index without other claims can have other columns.
-                columns.merge(index, claims.columns(), (first, now) -> KeyColumn.match(first, now) ? first : now);
+                columns.merge(
+                        index,
+                        claims.columns(),
+                        (first, now) -> first.equals(now) || KeyColumn.match(first, now) ? first : now);
                 everHeld.add(new IndexHistory.Held(key, claims));
             }
         });
@@ -99,7 +181,7 @@ public final class Indexes {
 
     /** Oldest first, with those of replaced runs. */
     public List<Entry> entriesOf(String index) {
-        return runs.all().stream()
+        return runs.inTurns().stream()
                 .flatMap(run -> entryOf(index, run.key()).stream())
                 .toList();
     }
@@ -113,13 +195,17 @@ public final class Indexes {
                         .isPresent());
     }
 
+    /** Its claims in every index. */
+    public List<Claims> heldBy(Run run) {
+        return names().stream()
+                .flatMap(index -> heldBy(index, run.key()).stream())
+                .map(IndexHistory.Held::claims)
+                .toList();
+    }
+
     /** Sorted, with those that it was adopted into. Forgetting its claims does not undo a declaration. */
     List<String> declaredBy(@Nullable String key) {
-        return Lists.filter(
-                names(),
-                index -> entryOf(index, key)
-                        .filter(entry -> entry.origin != Origin.SKIPPED)
-                        .isPresent());
+        return Objects.requireNonNullElse(declared.get(key), List.of());
     }
 
     private Optional<Entry> entryOf(String index, @Nullable String key) {
@@ -134,11 +220,17 @@ public final class Indexes {
 
     /** What a request finds in an index. The repeat of a key does not find its own run. */
     public IndexHistory history(String index, @Nullable String key, @Nullable String replaces) {
+        return histories.computeIfAbsent(
+                new Question(index, runs.find(key).isPresent() ? key : null, replaces),
+                _ -> historyOf(index, key, replaces));
+    }
+
+    private IndexHistory historyOf(String index, @Nullable String key, @Nullable String replaces) {
         List<Run> others =
                 Lists.filter(runs.standingBeside(replaces), run -> !run.key().equals(key));
         // A key may have been claimed ever since the first run of the line.
         List<String> line = Lists.map(runs.lineFrom(replaces), Run::key);
-        List<String> later = runs.all().stream()
+        List<String> later = (line.isEmpty() ? Stream.<Run>empty() : runs.inTurns().stream())
                 .dropWhile(run -> !line.contains(run.key()))
                 .filter(run -> runs.stands(run)
                         && !line.contains(run.key())
@@ -147,12 +239,12 @@ public final class Indexes {
                         || run.profile().use().claimed().contains(index))
                 .map(Run::key)
                 .toList();
+        List<IndexHistory.Held> standing = new ArrayList<>();
+        others.forEach(run -> heldBy(index, run.key()).ifPresent(standing::add));
         return new IndexHistory(
                 index,
                 columnsOf(index),
-                others.stream()
-                        .flatMap(run -> heldBy(index, run.key()).stream())
-                        .toList(),
+                List.copyOf(standing),
                 heldBy(index, replaces).orElse(null),
                 later);
     }
@@ -166,7 +258,28 @@ public final class Indexes {
         List<IndexHistory> read = Stream.concat(
                         compared, use.claimed().stream().map(index -> history(index, null, profile.replaces())))
                 .toList();
-        return read.isEmpty() ? Optional.empty() : Optional.of(VERSION_PREFIX + Night.hashOf(read));
+        List<String> hashes = Lists.map(
+                read,
+                history -> Night.hashOf(List.of(
+                        sums.computeIfAbsent(
+                                new Question(history.index(), null, profile.replaces()),
+                                _ -> sumOf(history.standing())),
+                        new IndexHistory(
+                                history.index(), history.columns(), List.of(), history.replaced(), history.later()))));
+        return read.isEmpty() ? Optional.empty() : Optional.of(VERSION_PREFIX + Night.hashOf(hashes));
+    }
+
+    /** A folder is never written twice. */
+    private static long sumOf(List<IndexHistory.Held> all) {
+        long standing = 0;
+        for (IndexHistory.Held held : all) {
+            Claims claims = held.claims();
+            standing += PublishedRuns.hashOf(held.run())
+                    * (1
+                            | PublishedRuns.hashOf(
+                                    Objects.requireNonNullElseGet(claims.folder(), () -> Night.hashOf(claims))));
+        }
+        return standing;
     }
 
     /** The indexes that a run reads, claims keys in, or releases keys of. */
@@ -183,6 +296,15 @@ public final class Indexes {
                 index -> !own.contains(index) && !exemptions.contains(new Amendment.Exempted(own, index)));
     }
 
+    /** The latest of the runs with each list of indexes, the latest first. */
+    List<Run> oneOfEachKind(List<Run> oldestFirst) {
+        Set<List<String>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        return oldestFirst.reversed().stream()
+                .filter(run -> seen.add(declaredBy(run.key())))
+                .limit(kinds.size())
+                .toList();
+    }
+
     /** Whether a pipeline that declares the index could not share a series with the run. */
     boolean lacks(Run run, String index) {
         return entryOf(index, run.key()).isEmpty()
@@ -194,22 +316,32 @@ public final class Indexes {
         return Lists.filter(mayPrecede(profile), run -> lacks(run, index));
     }
 
+    /** The standing runs that have neither claims in the index nor a skip, oldest first. */
+    List<Run> withoutEntry(String index) {
+        return runs.matching(
+                new WithoutEntry(index),
+                (now, run) -> now.stands(run)
+                        && now.indexes().entryOf(index, run.key()).isEmpty());
+    }
+
     /**
      * Those of {@link #lacking} that need no operator's word, since they are the pipeline's own. There are none if it has
      * dropped one of their indexes, so that a misspelt name adopts nothing.
      */
     public List<Run> adoptable(RunProfile profile, String index) {
-        return runs.standingBeside(null).stream()
-                        .filter(run -> precedes(run, profile))
-                        .allMatch(run -> undeclared(profile, run).isEmpty())
-                ? earlierForms(profile, index)
+        List<Run> earlier = earlierForms(profile, index);
+        return earlier.isEmpty()
+                        || runs.standingBeside(null).stream()
+                                .filter(run -> precedes(run, profile))
+                                .allMatch(run -> undeclared(profile, run).isEmpty())
+                ? earlier
                 : List.of();
     }
 
     /** Those of {@link #lacking} that the pipeline may have run before it had the index: they have no other's. */
     public List<Run> earlierForms(RunProfile profile, String index) {
         return Lists.filter(
-                runs.standingBeside(null),
+                withoutEntry(index),
                 run -> precedes(run, profile)
                         && lacks(run, index)
                         && profile.use().declared().containsAll(declaredBy(run.key())));

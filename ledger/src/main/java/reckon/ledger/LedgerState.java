@@ -45,6 +45,11 @@ public final class LedgerState {
         return book;
     }
 
+    /** A view that later commands do not change. */
+    public LedgerView snapshot() {
+        return new Book(book.stored());
+    }
+
     Book.Stored stored() {
         return book.stored();
     }
@@ -62,6 +67,7 @@ public final class LedgerState {
             case Command.Submit submit -> tickets.submit(submit, admissions, entries);
             case Command.Refuse refuse -> refuse(refuse, entries);
             case Command.Step step -> steps.apply(step, term, entries);
+            case Command.Expire expire -> expire(expire.runId());
             case Command.Cancel cancel -> cancel(cancel.key(), cancel.tickets());
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
             case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark(), mark.keepsNumbers());
@@ -76,6 +82,9 @@ public final class LedgerState {
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
             case Command.Measure measure -> measure(measure.news());
+            case Command.Check check -> note(check.check());
+            case Command.Grant grant -> new TokenRules(book).grant(grant.token());
+            case Command.Revoke revoke -> new TokenRules(book).revoke(revoke.name());
             case Command.NoOp _ -> new Reply.Done();
         };
         turns.startWhatMayRun();
@@ -100,6 +109,13 @@ public final class LedgerState {
                 .orElseGet(() -> new Refused(Reason.NO_SUCH_RUN, "There is no run with key '" + key + "'"));
     }
 
+    private Reply expire(String runId) {
+        book.runById(runId)
+                .filter(run -> run.isTrial() && !run.state().isUndecided())
+                .ifPresent(book::drop);
+        return new Reply.Done();
+    }
+
     private Reply bind(Command.Bind bind) {
         // One that comes late must not take the ledger back behind a later takeover.
         if (book.warehouse()
@@ -122,6 +138,11 @@ public final class LedgerState {
         return new Reply.Done();
     }
 
+    private Reply note(RunCheck check) {
+        book.note(check);
+        return new Reply.Done();
+    }
+
     private Reply await(Publication publication) {
         var _ = failOpenRunsAtNews(List.of(publication.receipt()));
         return unpublished.await(publication);
@@ -133,6 +154,7 @@ public final class LedgerState {
         if (!unknown.isEmpty()) {
             // They were admitted without knowing of these keys, inputs and numbers.
             book.undecided().forEach(run -> steps.fail(run, "The ledger was recovered from its warehouse", ""));
+            new TokenRules(book).revokeAll();
         }
         return unknown;
     }
@@ -156,6 +178,7 @@ public final class LedgerState {
             return new Refused(Reason.INVALID, "A ledger's id has 1 to 32 digits and small letters");
         }
         book.identify(ledgerId);
+        new TokenRules(book).revokeAll();
         return new Reply.Done();
     }
 }

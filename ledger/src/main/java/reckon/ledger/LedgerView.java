@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import reckon.plan.Priority;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
@@ -47,8 +48,24 @@ public interface LedgerView {
     /** The failed ones that {@link #runEver} finds. */
     List<Run> failed();
 
+    /** In any state, oldest first. */
+    List<Run> trials();
+
     /** The queued and running runs, oldest first. */
     List<Run> undecided();
+
+    /** Lower runs do not count, so a queue that is full of them keeps no higher run out. */
+    default Optional<Reply.Refused> unlessRoomFor(Priority priority) {
+        long rivals = undecided().stream()
+                .filter(run -> !priority.isAbove(run.terms().priority()))
+                .count();
+        return rivals < LedgerState.MAX_UNDECIDED_RUNS
+                ? Optional.empty()
+                : Optional.of(new Reply.Refused(
+                        Reply.Reason.TOO_MANY_RUNS,
+                        "the queue is full: %d runs of this priority or a higher one are queued or running"
+                                .formatted(rivals)));
+    }
 
     /** What a queued run waits for. Empty if its turn has come, and it only lacks a plan for what is published now. */
     Optional<String> obstacleOf(Run queued);
@@ -62,8 +79,14 @@ public interface LedgerView {
     /** All that were made to the unique indexes, oldest first. */
     List<Amendment.Batch> amendments();
 
+    /** Empty until the workers have read a published run's files. */
+    Optional<RunCheck> checkOf(String runId);
+
     /** The speeds and losses that the cluster has seen in its runs. */
     Measurements measurements();
+
+    /** By name, with those that are revoked. */
+    List<Token> tokens();
 
     /** The latest submissions that were turned away, oldest first. */
     List<Refusal> refusals();

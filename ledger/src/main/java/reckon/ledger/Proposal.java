@@ -14,7 +14,9 @@ public final class Proposal {
 
     /** Fails unless the decision can be stored and read back, since no member may skip an entry. */
     Proposal(Decision decision, Reply reply) {
-        whole = Replica.FORMAT.pack(decision);
+        whole = decision.changes().stream().anyMatch(Change.Planned.class::isInstance)
+                ? Replica.FORMAT.packAsItIs(decision)
+                : Replica.FORMAT.pack(decision);
         var _ = Replica.FORMAT.unpack(whole, Decision.class, "The entry");
         changes = !decision.changes().isEmpty();
         this.reply = reply;

@@ -1,14 +1,23 @@
 package reckon.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.MurmurHash3;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
@@ -16,15 +25,36 @@ import reckon.plan.index.Amendment;
 
 /** What {@code published/} shows at one moment. It never changes. */
 public final class PublishedRuns {
-    private final Map<String, Run> byKey = new LinkedHashMap<>();
-    /** They show nothing, but a run that replaces one of them also replaces what that was to. */
-    private final Map<String, Run> voidByKey = new HashMap<>();
+    /** Sets the hash of the runs that a plan was shown apart from the ids of those that it reads. */
+    private static final String SHOWN_PREFIX = "shown ";
 
-    private final Map<String, String> replacements = new HashMap<>();
+    /** With more, some are of readers that do not come again. */
+    private static final int MOST_SELECTIONS = 64;
+
+    private final List<Run> all;
+    private final LayeredMap<Run> byKey;
+    /** They show nothing, but a run that replaces one of them also replaces what that was to. */
+    private final Map<String, Run> voidByKey;
+
+    private final Map<String, String> replacements;
 
     private final List<Amendment.Batch> amendments;
     /** Made when it is first needed. */
     private volatile @Nullable Indexes indexes;
+
+    /** A night asks several times, and each answer takes a pass over all runs. */
+    private final Map<Object, Selection> selections = new ConcurrentHashMap<>();
+
+    /** @param hash of the runs' ids */
+    private record Selection(BiPredicate<PublishedRuns, Run> test, List<Run> runs, long hash) {
+        Selection followedBy(Run run, PublishedRuns now) {
+            return test.test(now, run) ? new Selection(test, with(runs, run), hash + hashOf(run.id())) : this;
+        }
+    }
+
+    private record Drawing(Set<String> series, @Nullable String beside) {}
+
+    private record Reader(List<String> paths, @Nullable String replaces) {}
 
     /** @param runs the committed and void ones, oldest first */
     public PublishedRuns(List<Run> runs) {
@@ -33,8 +63,14 @@ public final class PublishedRuns {
 
     PublishedRuns(List<Run> runs, List<Amendment.Batch> amendments) {
         this.amendments = amendments;
-        runs.forEach(run -> (run.state() == Run.State.VOID ? voidByKey : byKey).put(run.key(), run));
-        for (Run run : byKey.values()) {
+        all = Lists.filter(runs, run -> run.state() != Run.State.VOID);
+        LayeredMap<Run> found = new LayeredMap<>();
+        all.forEach(run -> found.put(run.key(), run));
+        byKey = found.settled();
+        voidByKey = new HashMap<>();
+        Lists.filter(runs, run -> run.state() == Run.State.VOID).forEach(run -> voidByKey.put(run.key(), run));
+        replacements = new HashMap<>();
+        for (Run run : all) {
             String replaced = run.profile().replaces();
             while (replaced != null && !run.key().equals(replacements.put(replaced, run.key()))) {
                 Run link = voidByKey.get(replaced);
@@ -43,12 +79,68 @@ public final class PublishedRuns {
         }
     }
 
+    private PublishedRuns(PublishedRuns earlier, Run run) {
+        amendments = earlier.amendments;
+        voidByKey = earlier.voidByKey;
+        replacements = earlier.replacements;
+        all = with(earlier.all, run);
+        byKey = earlier.byKey.copy().settled();
+        byKey.put(run.key(), run);
+    }
+
+    /** With one more run, and all that was worked out so far. Empty if that run could change an answer about another. */
+    Optional<PublishedRuns> followedBy(Run run) {
+        if (!run.state().isCommitted()
+                || run.profile().replaces() != null
+                || linkOf(run.key()) != null
+                || replacements.containsKey(run.key())) {
+            return Optional.empty();
+        }
+        PublishedRuns next = new PublishedRuns(this, run);
+        Indexes made = indexes;
+        next.indexes = made == null ? null : made.followedBy(run, next).orElse(null);
+        if (selections.size() <= MOST_SELECTIONS) {
+            selections.forEach((question, known) -> next.selections.put(question, known.followedBy(run, next)));
+        }
+        return Optional.of(next);
+    }
+
+    static <T> List<T> with(List<T> list, T last) {
+        List<T> longer = new ArrayList<>(list);
+        longer.add(last);
+        return Collections.unmodifiableList(longer);
+    }
+
+    /**
+     * The runs that pass a test, oldest first. A later run is added to the answer without another pass.
+     *
+     * @param question stands for the test
+     */
+    public List<Run> matching(Object question, BiPredicate<PublishedRuns, Run> test) {
+        return select(question, test).runs;
+    }
+
+    private Selection select(Object question, BiPredicate<PublishedRuns, Run> test) {
+        return selections.computeIfAbsent(question, _ -> {
+            List<Run> runs = Lists.filter(all, run -> test.test(this, run));
+            return new Selection(
+                    test, runs, runs.stream().mapToLong(run -> hashOf(run.id())).sum());
+        });
+    }
+
+    /** Those of {@link #standingBeside} that drew from one of the series. */
+    List<Run> drawingFrom(Collection<String> series, @Nullable String beside) {
+        Set<String> names = Set.copyOf(series);
+        return matching(
+                new Drawing(names, beside),
+                (now, run) -> now.stands(run) && !run.key().equals(beside) && Indexes.drewFrom(run, names));
+    }
+
     /** As if the others were not committed yet. */
     public PublishedRuns only(Predicate<Run> wanted) {
-        return new PublishedRuns(
-                Stream.concat(byKey.values().stream().filter(wanted), voidByKey.values().stream())
-                        .toList(),
-                amendments);
+        return all.stream().allMatch(wanted)
+                ? this
+                : new PublishedRuns(Lists.join(Lists.filter(all, wanted), voidByKey.values()), amendments);
     }
 
     public Indexes indexes() {
@@ -67,14 +159,17 @@ public final class PublishedRuns {
 
     /** A run stands from its commit until it is replaced or void. Retiring it changes nothing. */
     public boolean stands(Run run) {
-        return byKey.containsKey(run.key()) && !replacements.containsKey(run.key());
+        return byKey.get(run.key()) != null && !replacements.containsKey(run.key());
     }
 
     /** Oldest first, without the run of this key. */
     List<Run> standingBeside(@Nullable String key) {
-        return byKey.values().stream()
-                .filter(run -> stands(run) && !run.key().equals(key))
-                .toList();
+        return key == null && replacements.isEmpty()
+                ? all
+                : Lists.filter(
+                        all,
+                        run -> !replacements.containsKey(run.key())
+                                && !run.key().equals(key));
     }
 
     boolean isVoid(String key) {
@@ -83,7 +178,21 @@ public final class PublishedRuns {
 
     /** Oldest first, with those that are replaced or retired. */
     public List<Run> all() {
-        return List.copyOf(byKey.values());
+        return all;
+    }
+
+    /** As {@link #all}, in the order in which each has seen the ones before it. */
+    List<Run> inTurns() {
+        return all().stream()
+                .sorted(Comparator.comparingLong(run -> run.profile().use().turn()))
+                .toList();
+    }
+
+    long lastTurn() {
+        return byKey.values().stream()
+                .mapToLong(run -> run.profile().use().turn())
+                .max()
+                .orElse(0);
     }
 
     /** The key of the run that has replaced this one. */
@@ -114,7 +223,7 @@ public final class PublishedRuns {
     }
 
     private @Nullable Run linkOf(@Nullable String key) {
-        return byKey.getOrDefault(key, voidByKey.get(key));
+        return find(key).orElse(voidByKey.get(key));
     }
 
     /**
@@ -135,21 +244,77 @@ public final class PublishedRuns {
 
     /** The keys under which a path finds a run while that is neither replaced nor retired. */
     public List<String> keysOf(String key, @Nullable String replaces, PublishedPath path) {
+        if (replaces == null) {
+            return path.matchesKey(key) ? List.of(key) : List.of();
+        }
         Stream<String> inherited = linksFrom(replaces).stream().map(Run::key).filter(Predicate.not(path::names));
         return Stream.concat(Stream.of(key), inherited).filter(path::matchesKey).toList();
     }
 
     /** The runs that a reader sees, oldest first. */
     public List<Run> shownTo(RunProfile reader) {
-        List<PublishedPath> paths = reader.paths();
-        return byKey.values().stream()
-                .filter(run -> paths.stream().anyMatch(path -> shows(run, path, reader.replaces())))
-                .toList();
+        return shownTo(reader.paths(), reader.replaces());
     }
 
-    /** All that a plan rests on: the ids of those runs, sorted, and a hash of the claims that its workers read. */
+    public List<Run> shownTo(List<PublishedPath> paths, @Nullable String replaces) {
+        return selectShown(paths, replaces).runs;
+    }
+
+    private Selection selectShown(List<PublishedPath> paths, @Nullable String replaces) {
+        return select(
+                new Reader(Lists.map(paths, PublishedPath::toString), replaces),
+                (now, run) -> now.showsAny(run, paths, replaces));
+    }
+
+    private boolean showsAny(Run run, List<PublishedPath> paths, @Nullable String replaces) {
+        for (PublishedPath path : paths) {
+            if (shows(run, path, replaces)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** As below, for a plan that reads every run that it is shown. */
     public List<String> seenBy(RunProfile reader) {
-        return Stream.concat(shownTo(reader).stream().map(Run::id).sorted(), indexes().versionFor(reader).stream())
+        return seenBy(reader, Lists.map(shownTo(reader), Run::id));
+    }
+
+    /**
+     * All that a plan rests on: the ids of the runs that it reads, sorted, then a hash of those that it was shown, and one
+     * of the claims that its workers read.
+     */
+    public List<String> seenBy(RunProfile reader, Collection<String> read) {
+        return Lists.join(read.stream().sorted().toList(), versionsFor(reader));
+    }
+
+    /** Whether a plan that has seen this would be made no differently now. */
+    boolean isCurrent(RunProfile reader, List<String> seen) {
+        return Lists.filter(seen, item -> !isId(item)).equals(versionsFor(reader));
+    }
+
+    /** Likewise for a committed plan of any release. Up to 0.9.0 it named every run that it was shown, and hashed claims otherwise. */
+    public boolean showsAllOf(RunProfile reader, List<String> seen) {
+        return seen.stream().anyMatch(item -> item.startsWith(SHOWN_PREFIX) || item.startsWith(Indexes.VERSION_PREFIX))
+                ? isCurrent(reader, seen)
+                : Lists.filter(seen, PublishedRuns::isId).equals(Lists.filter(seenBy(reader), PublishedRuns::isId));
+    }
+
+    /** Whether an item of what a plan has seen is a run that it reads. */
+    public static boolean isId(String seen) {
+        return !seen.isEmpty() && !seen.contains(" ");
+    }
+
+    /** A sum of these tells one set of texts from another, in any order. */
+    static long hashOf(String text) {
+        return MurmurHash3.hash128x64(text.getBytes(UTF_8))[0];
+    }
+
+    private List<String> versionsFor(RunProfile reader) {
+        Selection shown = selectShown(reader.paths(), reader.replaces());
+        return Stream.concat(
+                        shown.runs.isEmpty() ? Stream.of() : Stream.of(SHOWN_PREFIX + Long.toHexString(shown.hash)),
+                        indexes().versionFor(reader).stream())
                 .toList();
     }
 
@@ -171,9 +336,13 @@ public final class PublishedRuns {
     }
 
     private static boolean hasTableFor(Run run, PublishedPath path, List<String> keys) {
-        return keys.stream()
-                .anyMatch(key -> !run.profile().recorded()
-                        || run.profile().tables().stream()
-                                .anyMatch(table -> path.matches(key, table) || path.matchesButForCase(key, table)));
+        for (String key : keys) {
+            for (String table : run.profile().tables()) {
+                if (path.matches(key, table) || path.matchesButForCase(key, table)) {
+                    return true;
+                }
+            }
+        }
+        return !keys.isEmpty() && !run.profile().recorded();
     }
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -16,7 +17,7 @@ import reckon.plan.StoredFormat;
  */
 public final class Replica {
     /** Of entries, snapshots and the folder that holds them. */
-    public static final StoredFormat FORMAT = new StoredFormat(4, 1);
+    public static final StoredFormat FORMAT = new StoredFormat(5, 1);
 
     /** Small enough that one entry neither passes the log's limit nor delays a heartbeat. */
     public static final int PART_BYTES = 1 << 20;
@@ -33,11 +34,17 @@ public final class Replica {
 
     record Part(long term, long submission, int number, byte[] bytes) {}
 
-    record Snapshot(Book.Stored book, List<Part> waiting) {}
+    /** @param sheaves of the runs before those of the book; none up to format 4 */
+    record Snapshot(Book.Stored book, List<Part> waiting, List<byte[]> sheaves) {
+        Snapshot {
+            sheaves = Objects.requireNonNullElse(sheaves, List.of());
+        }
+    }
 
     /** Empty but for the ledger's id while there is a former log. */
     private final Book book;
 
+    private final Sheaves sheaves = new Sheaves();
     private final List<Part> waiting = new ArrayList<>();
     private final List<FormerLog.Entry> formerTail = new ArrayList<>();
     private Book.@Nullable Stored formerSnapshot;
@@ -51,7 +58,7 @@ public final class Replica {
         Snapshot stored = FORMAT.unpack(snapshot, Snapshot.class, "The ledger's snapshot");
         waiting.addAll(stored.waiting());
         if (snapshot[0] >= FIRST_FORMAT_OF_DECISIONS) {
-            book = new Book(stored.book());
+            book = new Book(sheaves.unpack(stored.sheaves()), stored.book());
         } else {
             book = new Book();
             formerSnapshot = stored.book();
@@ -140,7 +147,10 @@ public final class Replica {
 
     public byte[] snapshot() {
         requireUpgraded();
-        return FORMAT.pack(new Snapshot(book.stored(), waiting));
+        List<Run> runs = book.runs();
+        int older = Sheaves.shareOf(runs.size());
+        Snapshot snapshot = new Snapshot(book.storedFrom(older), waiting, sheaves.pack(runs.subList(0, older)));
+        return older == 0 ? FORMAT.pack(snapshot) : FORMAT.packAsItIs(snapshot);
     }
 
     private void requireUpgraded() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
+import reckon.plan.Priority;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
@@ -16,6 +17,7 @@ import reckon.plan.night.Night;
  *
  * @param id new at each admission, and safe as a file name
  * @param deadlineMillis since the epoch, or 0 for none
+ * @param terms not stored up to format 4
  * @param rounds the entries that it waited for after admission, publication included
  * @param logEntries from its commit on, this includes the entry that marks it published
  */
@@ -31,8 +33,10 @@ public record Run(
         int logEntries,
         Result result,
         RunProfile profile,
-        Retention retention) {
+        Retention retention,
+        Terms terms) {
     public Run {
+        terms = Objects.requireNonNullElse(terms, Terms.NORMAL);
         profile = Objects.requireNonNullElse(profile, RunProfile.UNRECORDED);
         retention = Objects.requireNonNullElse(retention, Retention.KEPT);
     }
@@ -44,7 +48,9 @@ public record Run(
         PUBLISHED,
         FAILED,
         /** Committed, never visible, and given up by an operator. */
-        VOID;
+        VOID,
+        /** A trial that has come to its end. It has used no key, number or claim. */
+        TRIED;
 
         public boolean isCommitted() {
             return this == COMMITTED || this == PUBLISHED;
@@ -103,7 +109,8 @@ public record Run(
                 0,
                 Result.NONE,
                 admit.profile(),
-                Retention.KEPT);
+                Retention.KEPT,
+                admit.terms());
     }
 
     /** A retirement that the warehouse has recorded may not have deleted every file yet. */
@@ -120,7 +127,8 @@ public record Run(
                 0,
                 new Result(receipt.drawn(), receipt.summary(), ""),
                 receipt.profile(),
-                receipt.retention() == Retention.RETIRED ? Retention.RETIRING : receipt.retention());
+                receipt.retention() == Retention.RETIRED ? Retention.RETIRING : receipt.retention(),
+                Terms.NORMAL);
     }
 
     /** @param seriesEnds where the series stood after it */
@@ -145,6 +153,25 @@ public record Run(
         return key.startsWith(Amendment.Adopted.KEY_PREFIX) && profile.tables().contains(Amendment.Adopted.DUPLICATES);
     }
 
+    /** Whether it is published, and its retirement has not begun. */
+    public boolean hasTables() {
+        return state == State.PUBLISHED && retention == Retention.KEPT;
+    }
+
+    public boolean isTrial() {
+        return terms.isTrial();
+    }
+
+    /** Every later run waits behind a committed one that is being made again. */
+    public Priority priorityForSlots() {
+        return state == State.COMMITTED ? Priority.HIGH : terms.rank();
+    }
+
+    /** Whether it waits, without a plan, for a table that an open run is the first to publish. */
+    public boolean isUnplanned() {
+        return state == State.QUEUED && !profile.recorded() && !profile.reads().isEmpty();
+    }
+
     Run in(State newState, Result newResult) {
         return changed(newState, rounds, logEntries, newResult, retention);
     }
@@ -162,6 +189,14 @@ public record Run(
     }
 
     Run with(RunProfile newProfile) {
+        return with(newProfile, terms);
+    }
+
+    Run with(Terms newTerms) {
+        return with(profile, newTerms);
+    }
+
+    private Run with(RunProfile newProfile, Terms newTerms) {
         return new Run(
                 id,
                 key,
@@ -174,7 +209,8 @@ public record Run(
                 logEntries,
                 result,
                 newProfile,
-                retention);
+                retention,
+                newTerms);
     }
 
     private Run changed(State newState, int newRounds, int newEntries, Result newResult, Retention newRetention) {
@@ -190,6 +226,7 @@ public record Run(
                 newEntries,
                 newResult,
                 profile,
-                newRetention);
+                newRetention,
+                terms);
     }
 }

@@ -52,9 +52,11 @@ final class RunSteps {
             when isRemaking(run) -> unpublished.replan(run, replan.admit().plan());
             case Command.Replan replan -> admissions.replan(run, replan.admit());
             case Command.Agree agree -> agree(run, agree);
-            case Command.Restart restart -> restart(run, restart.execution());
+            case Command.Restart restart -> restart(run, restart.execution(), null);
+            case Command.Revise revise -> revise(run, revise);
             case Command.Publish publish when isRemaking(run) -> unpublished.remade(run, publish);
             case Command.Publish publish -> publish(run, publish);
+            case Command.EndTrial end -> endTrial(run, end);
             case Command.MakeAgain again -> unpublished.remake(run, again.execution());
         };
     }
@@ -87,7 +89,7 @@ final class RunSteps {
         return new Reply.Verdicts(judged.verdicts());
     }
 
-    private Reply restart(Run run, int number) {
+    private Reply restart(Run run, int number, byte @Nullable [] plan) {
         if (unlessExecuting(run, number + 1) == null) {
             return new Reply.Changed(run);
         }
@@ -95,8 +97,19 @@ final class RunSteps {
         if (refused != null) {
             return refused;
         }
-        book.begin(run.id(), number + 1, executionOf(run).series());
+        Execution last = executionOf(run);
+        if (plan != null) {
+            book.plan(run.id(), plan, last.seen());
+        }
+        book.begin(run.id(), number + 1, last.series());
         return new Reply.Changed(book.put(run.plus(1, 0)));
+    }
+
+    private Reply revise(Run run, Command.Revise revise) {
+        if (run.state().isCommitted()) {
+            return new Refused(Reason.ALREADY_COMMITTED, "Run '" + run.key() + "' is already committed");
+        }
+        return restart(run, revise.execution(), revise.plan());
     }
 
     private Reply publish(Run run, Command.Publish publish) {
@@ -104,12 +117,16 @@ final class RunSteps {
         if (refused != null) {
             return refused;
         }
+        if (run.isTrial()) {
+            return new Refused(Reason.INVALID, "A trial cannot be published");
+        }
         Optional<Refused> overtaken = admissions.unlessReplaceable(run.key(), run.profile());
         if (overtaken.isPresent()) {
             turnAway(run, overtaken.get().message(), publish.summary());
             return overtaken.get();
         }
-        SortedMap<String, Long> series = book.series();
+        // Runs number side by side if their plans show that their series cannot meet. This does not rest on that.
+        SortedMap<String, Long> series = book.committedSeries();
         SortedMap<String, Receipt.Numbers> drawn = new TreeMap<>();
         for (Map.Entry<String, Long> draw : publish.drawn().entrySet()) {
             String name = draw.getKey();
@@ -132,11 +149,39 @@ final class RunSteps {
             turnAway(run, billed.get().message(), publish.summary());
             return billed.get();
         }
-        RunProfile profile = run.profile().writtenAs(publish.files());
+        RunProfile profile =
+                run.profile().writtenAs(publish.files()).inTurn(book.published().lastTurn() + 1);
         return commit(
                 run.with(publish.night() == null ? profile : profile.billing(publish.night())),
                 new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""),
                 publish);
+    }
+
+    private Reply endTrial(Run run, Command.EndTrial end) {
+        if (run.state() == State.TRIED) {
+            return new Reply.Changed(run);
+        }
+        Refused refused = run.isTrial()
+                ? unlessExecuting(run, end.execution())
+                : new Refused(Reason.INVALID, "Run '" + run.key() + "' is no trial");
+        if (refused != null) {
+            return refused;
+        }
+        Optional<Refused> broken = admissions
+                .unlessReplaceable(run.key(), run.profile())
+                .or(() ->
+                        IndexRules.atEndOfTrial(book, run.profile(), end.drawn().keySet()));
+        if (broken.isPresent()) {
+            turnAway(run, broken.get().message(), end.summary());
+            return broken.get();
+        }
+        SortedMap<String, Receipt.Numbers> drawn = new TreeMap<>();
+        end.drawn()
+                .forEach((name, count) -> drawn.put(
+                        name, new Receipt.Numbers(1, count, !book.series().containsKey(name))));
+        return new Reply.Changed(book.put(run.in(State.TRIED, new Run.Result(drawn, end.summary(), ""))
+                .with(run.terms().asTrialAt(end.nowMillis(), end.output()))
+                .plus(1, 0)));
     }
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {

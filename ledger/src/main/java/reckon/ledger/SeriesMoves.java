@@ -27,7 +27,9 @@ record SeriesMoves(Book book) {
                     Reason.INVALID, "Series '%s' stands at %d, and never moves back".formatted(name, standing));
         }
         Optional<Run> numbering = book.runs().stream()
-                .filter(run -> run.drawsNumbers() && (run.state().isUndecided() || run.state() == Run.State.COMMITTED))
+                .filter(run -> run.drawsNumbers()
+                        && !run.isTrial()
+                        && (run.state().isUndecided() || run.state() == Run.State.COMMITTED))
                 .findFirst();
         if (numbering.isPresent()) {
             return new Refused(

@@ -2,15 +2,27 @@ package reckon.ledger;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import reckon.ledger.Run.State;
+import reckon.plan.Lists;
+import reckon.plan.Priority;
 import reckon.plan.PublishedPath;
+import reckon.plan.index.IndexUse;
 
 /**
- * When a queued run may start. Two runs that both draw numbers, that share an index, or of which one reads what the
- * other writes, start in the order of their admission, and a reader sees all that started before it. So the outcome is
- * that of running them one after another.
+ * When a queued run may start. Two runs whose series can meet, that share an index, or of which one reads what the other
+ * writes, take turns, and a reader sees all that started before it. So the outcome is that of running them one after
+ * another, in the order of their last starts.
+ *
+ * <p>The higher run goes first, and of equal ones the earlier. It also sends a lower one that is running back to the queue.
+ * The oldest run that is passed counts that, and after {@link Terms#MOST_YIELDS} times ranks as high, so none starves.
+ * A trial takes no turn: it only waits until the committed runs that it reads are visible.
  */
 final class Turns {
     record Obstacle(Run run, String why) {
@@ -27,60 +39,159 @@ final class Turns {
 
     /** A turn takes no entry of its own: it comes with the entry that admits the run or ends the one before it. */
     void startWhatMayRun() {
-        for (Run run : book.undecided()) {
-            if (run.state() == State.QUEUED && obstacleOf(run).isEmpty() && isCurrent(run)) {
-                IndexRules.beforeStart(book, run.profile())
+        Line line = new Line();
+        for (Run listed : line.runs) {
+            Run run = book.runById(listed.id()).orElseThrow();
+            if (run.state() == State.QUEUED && line.obstacleOf(run).isEmpty() && isCurrent(run)) {
+                IndexRules.beforeStart(book, run.profile(), run.isTrial())
                         .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
+                line = new Line();
             }
         }
-    }
-
-    private void start(Run run) {
-        book.begin(run.id(), 0, book.series());
-        book.put(run.in(State.RUNNING, run.result()));
     }
 
     /** Empty if the run's turn has come. It is then queued only if it must be planned again. */
     Optional<Obstacle> obstacleOf(Run run) {
-        List<PublishedPath> paths = run.profile().paths();
-        Indexes indexes = book.published().indexes();
-        List<String> touched = indexes.touchedBy(run.profile());
-        for (Run earlier : before(run)) {
-            if (run.drawsNumbers() && earlier.drawsNumbers()) {
-                return Optional.of(new Obstacle(earlier, "which is numbering"));
-            }
-            if (!paths.isEmpty() && book.published().wouldChange(earlier, paths)) {
-                return Optional.of(new Obstacle(earlier, "whose tables it reads"));
-            }
-            // Until it is visible it can be made void, which would give its predecessor's keys back.
-            if (!Collections.disjoint(touched, indexes.touchedBy(earlier.profile()))) {
-                return Optional.of(new Obstacle(earlier, "with which it shares an index"));
-            }
-            // Once a reader has started, its files are pinned and no writer needs to wait for it.
-            if (earlier.state() == State.QUEUED
-                    && book.published().wouldChange(run, earlier.profile().paths())) {
-                return Optional.of(new Obstacle(earlier, "which reads its tables and goes first"));
-            }
-        }
-        return Optional.empty();
+        return new Line().obstacleOf(run);
     }
 
-    /** The runs that come first and are not visible yet. */
-    private List<Run> before(Run run) {
-        List<Run> runs = new ArrayList<>();
+    private void start(Run queued) {
+        int number = book.execution(queued.id()).orElseThrow().number();
+        book.begin(queued.id(), number, queued.isTrial() ? Collections.emptySortedMap() : book.series());
+        Run run = book.put(queued.in(State.RUNNING, queued.result()));
+        if (run.isTrial()) {
+            return;
+        }
+        for (Run other : others(run)) {
+            if (other.state() == State.RUNNING && conflict(other, run).isPresent() && !couldStartNow(other)) {
+                book.begin(
+                        other.id(), book.execution(other.id()).orElseThrow().nextTurn(), Collections.emptySortedMap());
+                book.put(other.in(State.QUEUED, other.result()));
+            }
+        }
         book.undecided().stream()
-                .takeWhile(other -> !other.id().equals(run.id()))
-                .forEach(runs::add);
-        book.unpublished()
-                .forEach(publication ->
-                        runs.add(book.runById(publication.receipt().runId()).orElseThrow()));
-        return runs;
+                .takeWhile(earlier -> !earlier.id().equals(run.id()))
+                .filter(earlier -> !earlier.isTrial() && earlier.state() == State.QUEUED)
+                .filter(earlier -> conflict(earlier, run).isPresent()
+                        || conflict(run, earlier).isPresent())
+                .findFirst()
+                .ifPresent(passed -> book.put(passed.with(passed.terms().yielded())));
+    }
+
+    /** Then nothing is gained by sending it back, as for a writer whose tables a higher run has just pinned. */
+    private boolean couldStartNow(Run run) {
+        return isCurrent(run)
+                && Stream.concat(committed(), others(run).stream().filter(other -> other.state() == State.RUNNING))
+                        .allMatch(other -> conflict(other, run).isEmpty());
+    }
+
+    private List<Run> others(Run run) {
+        return Lists.filter(
+                book.undecided(), other -> !other.isTrial() && !other.id().equals(run.id()));
+    }
+
+    private Stream<Run> committed() {
+        return book.unpublished().stream()
+                .map(publication -> book.runById(publication.receipt().runId()).orElseThrow());
+    }
+
+    /** Why a run cannot start while another, which goes first, is not visible yet. */
+    private Optional<String> conflict(Run first, Run run) {
+        if (!run.isTrial() && maySeriesMeet(first, run)) {
+            return Optional.of("which is numbering");
+        }
+        List<PublishedPath> paths = run.profile().paths();
+        if (!paths.isEmpty() && book.published().wouldChange(first, paths)) {
+            return Optional.of("whose tables it reads");
+        }
+        // Until it is visible it can be made void, which would give its predecessor's keys back.
+        Indexes indexes = book.published().indexes();
+        if (!Collections.disjoint(indexes.touchedBy(run.profile()), indexes.touchedBy(first.profile()))) {
+            return Optional.of("with which it shares an index");
+        }
+        // Once a reader has started, its files are pinned and no writer needs to wait for it.
+        return Optional.of("which reads its tables and goes first")
+                .filter(_ -> first.state() == State.QUEUED
+                        && book.published().wouldChange(run, first.profile().paths()));
+    }
+
+    /** A run whose plan names no series may draw from any. */
+    private static boolean maySeriesMeet(Run one, Run other) {
+        IndexUse own = one.profile().use();
+        IndexUse theirs = other.profile().use();
+        return one.drawsNumbers()
+                && other.drawsNumbers()
+                && (!own.namesSeries() || !theirs.namesSeries() || own.mayShareASeriesWith(theirs));
     }
 
     private boolean isCurrent(Run run) {
-        return book.execution(run.id())
-                .orElseThrow()
-                .seen()
-                .equals(book.published().seenBy(run.profile()));
+        return book.published()
+                .isCurrent(run.profile(), book.execution(run.id()).orElseThrow().seen());
+    }
+
+    /** The undecided runs at one moment, in the order in which they get their turns. */
+    private final class Line {
+        final List<Run> runs = new ArrayList<>(book.undecided());
+        private final Map<String, Priority> ranks = new HashMap<>();
+        private final List<Run> started;
+
+        Line() {
+            Priority lowest = Priority.HIGH;
+            for (Run run : runs) {
+                Priority own = run.terms().rank();
+                lowest = !run.isTrial() && lowest.isAbove(own) ? own : lowest;
+                // It cannot be planned before the earlier runs have published.
+                ranks.put(run.id(), run.isUnplanned() ? lowest : own);
+            }
+            runs.sort(Comparator.comparing(this::rankOf).reversed());
+            started = Lists.filter(runs, run -> run.state() == State.RUNNING);
+        }
+
+        private Priority rankOf(Run run) {
+            return ranks.getOrDefault(run.id(), Priority.LOW);
+        }
+
+        Optional<Obstacle> obstacleOf(Run run) {
+            Stream<Run> running = started.stream().filter(other -> !maySendBack(run, other));
+            Stream<Run> ahead = runs.stream()
+                    .takeWhile(other -> !other.id().equals(run.id()))
+                    .filter(other -> other.state() == State.QUEUED);
+            Stream<Run> undecided = Stream.concat(running, ahead)
+                    .filter(other ->
+                            !run.isTrial() && !other.isTrial() && !other.id().equals(run.id()));
+            return Stream.concat(undecided, committed())
+                    .flatMap(first -> conflict(first, run).map(why -> new Obstacle(first, why)).stream())
+                    .findFirst();
+        }
+
+        /** A rank that was won by waiting sends another run back only for a higher one that it holds up, also through others. */
+        private boolean maySendBack(Run run, Run running) {
+            if (!rankOf(run).isAbove(rankOf(running))) {
+                return false;
+            }
+            List<Run> waiting = new ArrayList<>(List.of(run));
+            Iterator<Run> behind = runs.stream()
+                    .dropWhile(other -> !other.id().equals(run.id()))
+                    .skip(1)
+                    .takeWhile(other -> rankOf(other).isAbove(rankOf(running)))
+                    .iterator();
+            while (!outranks(waiting.getLast(), running) && behind.hasNext()) {
+                Run next = behind.next();
+                if (waiting.stream().anyMatch(ahead -> holdsUp(ahead, next))) {
+                    waiting.add(next);
+                }
+            }
+            return outranks(waiting.getLast(), running);
+        }
+
+        private boolean outranks(Run run, Run running) {
+            return run.terms().priority().isAbove(rankOf(running));
+        }
+
+        private boolean holdsUp(Run first, Run run) {
+            return run.state() == State.QUEUED
+                    && !run.isTrial()
+                    && conflict(first, run).isPresent();
+        }
     }
 }

@@ -27,6 +27,7 @@ import reckon.ledger.Witness.Trace;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.TableOutline;
 import reckon.plan.night.Night;
 
 /**
@@ -67,7 +68,7 @@ class FormerLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "format-5", "0.10.0", "0.11.0"})
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
         assertAsTold(release, fromSnapshot(release, entries), replay(entries));
@@ -86,6 +87,76 @@ class FormerLogTest {
         LedgerView view = fromSnapshot("0.7.0", entriesOf("0.7.0")).view();
         Night night = view.run(key).orElseThrow().profile().night();
         assertThat(night.values().values()).singleElement().asString().startsWith("2027-");
+    }
+
+    @Test
+    void theMeasurementsAndClaimsOfRelease090AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("0.9.0");
+        LedgerView view = fromSnapshot("0.9.0", entries).view();
+        assertThat(view.measurements().readings()).isNotEmpty();
+        assertThat(view.measurements()).isEqualTo(replay(entries).view().measurements());
+        assertThat(view.published().indexes().history("days", null, null).standing())
+                .extracting(held -> held.run() + " " + held.claims().constantKeys())
+                .containsExactly(
+                        "adopted-night [[2027-01-01]]",
+                        "early-fix [[2027-01-02]]",
+                        "late-fix [[2027-01-04]]",
+                        "last-night [[2027-01-05]]");
+    }
+
+    @Test
+    void theTermsTokensAndChecksOfFormat5AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("format-5");
+        for (Log log : List.of(fromSnapshot("format-5", entries), replay(entries))) {
+            LedgerView view = log.view();
+            assertThat(view.tokens())
+                    .extracting(token -> token.name() + " " + token.revoked())
+                    .containsExactly("early-gone true", "early-nightly false", "late-gone true", "late-nightly false");
+            assertThat(view.trials())
+                    .extracting(run -> run.terms().priority().name())
+                    .containsExactly("LOW", "LOW");
+            for (String when : List.of("early", "late")) {
+                Run report = view.run(when + "-report").orElseThrow();
+                assertThat(report.terms().submitter()).isEqualTo(when + "-nightly");
+                assertThat(report.profile().contents())
+                        .extracting(TableOutline::rows)
+                        .containsExactly(1L);
+                assertThat(view.checkOf(report.id()).orElseThrow().isSound()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void theRevisionsPreemptionsAndOpenRunOfRelease0100AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("0.10.0");
+        for (Log log : List.of(fromSnapshot("0.10.0", entries), replay(entries))) {
+            LedgerView view = log.view();
+            assertThat(view.tokens())
+                    .extracting(token -> token.name() + " " + token.revoked())
+                    .containsExactly("early-gone true", "early-nightly false", "late-gone true", "late-nightly false");
+            assertThat(view.trials()).hasSize(2);
+            for (String when : List.of("early", "late")) {
+                assertThat(view.run(when + "-revised").orElseThrow().rounds()).isEqualTo(2);
+                assertThat(view.run(when + "-open").orElseThrow().terms().yields())
+                        .isEqualTo(1);
+            }
+            assertThat(view.undecided()).extracting(Run::key).containsExactly("late-open");
+            Execution open = view.execution(idOf("0.10.0", "late-open")).orElseThrow();
+            assertThat(open.series()).containsEntry("INV", 18L);
+            assertThat(open.plan()).startsWith(7);
+        }
+    }
+
+    /** It is of another cluster, with a hundred nights. */
+    @Test
+    void theSheavesOfFormat5AreRead() throws IOException {
+        byte[] snapshot = Files.readAllBytes(folderOf("format-5").resolve("snapshot-with-a-sheaf"));
+        assertThat(new Replica(snapshot).view().runs())
+                .extracting(Run::key)
+                .hasSizeGreaterThan(64)
+                .startsWith("night-2027-01-04")
+                .containsSequence("night-2027-03-08", "night-2027-03-09")
+                .isSorted();
     }
 
     private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {
@@ -238,7 +309,7 @@ class FormerLogTest {
     }
 
     private static Path folderOf(String release) {
-        return Path.of("src/test/resources/release-" + release);
+        return Path.of("src/test/resources", release.startsWith("format") ? release : "release-" + release);
     }
 
     private static Told toldBy(String release) {

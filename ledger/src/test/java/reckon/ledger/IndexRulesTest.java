@@ -8,7 +8,9 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import reckon.ledger.Run.State;
 import reckon.plan.Lists;
+import reckon.plan.Priority;
 import reckon.plan.Receipt;
+import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.Type;
@@ -196,7 +198,7 @@ class IndexRulesTest {
         ledger.apply(new Command.Retire("monday", true));
         refuse(declares(day("1")), "by 'monday'");
 
-        List<Receipt> retired = Lists.map(ledger.receipts, Receipt::retired);
+        List<Receipt> retired = Lists.map(ledger.receipts, each -> each.with(Retention.RETIRED));
         ledger = new Scripted("new");
         ledger.apply(new Command.CatchUp(retired));
         refuse(declares(day("1")), "by 'monday'");
@@ -214,6 +216,21 @@ class IndexRulesTest {
         ledger.apply(new Command.Amend(List.of(forgotten, adopted, adopted), null));
         assertThat(ledger.view().amendments()).containsExactly(adopted, forgotten);
         bill("again", declares(day("1")));
+    }
+
+    /** The backfill may have left out what tonight had claimed, so a correction of tonight must not drop that. */
+    @Test
+    void aRunThatWasPassedComesAfterTheHigherOneAlsoInARebuiltLedger() {
+        ledger.apply(ledger.admission("backfill", "", true, declares(day("1"))).on(Terms.of(Priority.LOW)));
+        bill("tonight", declares(day("2")));
+        publish("backfill");
+        Scripted rebuilt = new Scripted("rebuilt");
+        rebuilt.apply(new Command.CatchUp(ledger.receipts));
+        for (Scripted each : List.of(ledger, rebuilt)) {
+            Indexes indexes = each.view().published().indexes();
+            assertThat(indexes.history("days", null, "tonight").later()).containsExactly("backfill");
+            assertThat(indexes.history("days", null, "backfill").later()).isEmpty();
+        }
     }
 
     private static Claims day(String day) {
@@ -261,7 +278,7 @@ class IndexRulesTest {
         return new Command.Publish(
                 id,
                 1,
-                0,
+                ledger.view().execution(id).orElseThrow().number(),
                 ledger.view().execution(id).orElseThrow().series(),
                 new TreeMap<>(Map.of("INV", 1L)),
                 filesOf(key),

@@ -124,8 +124,8 @@ class PublishedRunsTest {
         ledger.publish("fix", replaces("night", "lines"));
         ledger.publish("kept", writes("lines"));
         List<Receipt> receipts = new ArrayList<>(ledger.receipts);
-        receipts.addFirst(receipts.get(2).retired());
-        receipts.addFirst(ledger.receipts.getFirst().retired());
+        receipts.addFirst(receipts.get(2).with(Retention.RETIRED));
+        receipts.addFirst(ledger.receipts.getFirst().with(Retention.RETIRED));
 
         for (Scripted behind : List.of(new Scripted("new"), ledger)) {
             behind.apply(new Command.CatchUp(receipts));

@@ -62,6 +62,19 @@ class ReplicaTest {
     }
 
     @Test
+    void snapshotOfALongHistoryHasWhatChangedInItsOldRuns() {
+        Log log = logOf(List.of(new Command.Identify("id")));
+        for (int i = 0; i < 150; i++) {
+            log.submit(new Command.Admit("night-" + i, "a", false, 1, 0, new byte[] {1}));
+        }
+        log.replica = new Replica(log.replica.snapshot());
+        log.submit(new Command.Cancel("night-70"));
+        assertSameContents(new Log(new Replica(log.replica.snapshot())), log);
+        log.submit(new Command.Admit("night-70", "b", false, 2, 0, new byte[] {2}));
+        assertSameContents(new Log(new Replica(log.replica.snapshot())), log);
+    }
+
+    @Test
     void decisionCountsOnlyInItsTermAndOnTheBookThatWasJudged() {
         Log log = logOf(List.of(new Command.Identify("id")));
         Proposal first = log.decide(new Command.StartSeries("INV", 1));
@@ -240,8 +253,8 @@ class ReplicaTest {
         byte[] snapshot = logOf(history()).replica.snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {5})).hasMessageContaining("has format 5");
-        assertThatThrownBy(() -> Log.of(List.of(new byte[] {5}))).hasMessageContaining("Log entry 0 has format 5");
+        assertThatThrownBy(() -> new Replica(new byte[] {6})).hasMessageContaining("has format 6");
+        assertThatThrownBy(() -> Log.of(List.of(new byte[] {6}))).hasMessageContaining("Log entry 0 has format 6");
     }
 
     private static Log logOf(List<Command> commands) {

@@ -56,7 +56,9 @@ final class Scripted {
     }
 
     Reply commit(String key) {
-        return apply(new Command.Publish(run(key).id(), 1, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
+        int execution = view().execution(run(key).id()).map(Execution::number).orElse(0);
+        return apply(
+                new Command.Publish(run(key).id(), 1, execution, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
     }
 
     void publish(String key) {
@@ -73,6 +75,7 @@ final class Scripted {
     /** The keys of the runs that an undecided run reads. */
     List<String> seenBy(String key) {
         return view().execution(run(key).id()).orElseThrow().seen().stream()
+                .filter(PublishedRuns::isId)
                 .map(id -> view().runById(id).orElseThrow().key())
                 .toList();
     }

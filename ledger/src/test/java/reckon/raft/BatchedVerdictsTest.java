@@ -66,11 +66,7 @@ class BatchedVerdictsTest {
         List<Item> items = IntStream.range(0, names.size())
                 .mapToObj(i -> new Item(names.get(i), i, new byte[0], coupled ? outputs : List.of(outputs.get(i))))
                 .toList();
-        Reply reply;
-        do {
-            reply = cluster.commit(
-                    new Command.Agree(runId, cluster.terms.getOrDefault(cluster.leaderId(), 0L), 0, items, lost));
-        } while (reply instanceof Reply.Refused refused && refused.reason() == Reply.Reason.STALE_TERM);
+        Reply reply = cluster.commitInTerm(term -> new Command.Agree(runId, term, 0, items, lost));
         rounds++;
         List<String> rejected = new ArrayList<>();
         for (int i = 0; i < names.size(); i++) {

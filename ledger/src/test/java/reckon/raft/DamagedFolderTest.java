@@ -1,13 +1,14 @@
 package reckon.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import reckon.ledger.Command;
 class DamagedFolderTest {
     private static final String SNAPSHOT = "snapshot\\.[0-9_]+";
     private static final String OPEN_SEGMENT = "log_inprogress_.*";
+    private static final int ENTRIES = 50;
 
     enum Damage {
         BIT_IN_THE_SNAPSHOT,
@@ -46,14 +48,7 @@ class DamagedFolderTest {
             cluster.assertSeriesEverywhere(Map.of("early", 1L));
             String victim = cluster.followerIds().getFirst();
             cluster.backUp(victim);
-            var _ = CompletableFuture.allOf(
-                            Stream.generate(() -> cluster.leader().submit(new Command.NoOp(), TestCluster.TIMEOUT))
-                                    .limit(50)
-                                    .toArray(CompletableFuture[]::new))
-                    .join();
-            cluster.assertSeriesEverywhere(Map.of("early", 1L));
-            // It takes a snapshot as it stops, and deletes the segments before the open one.
-            cluster.stop(victim);
+            stopWithASnapshotFarIntoTheOpenSegment(cluster, victim);
 
             inflict(damage, cluster, victim);
             cluster.commit(new Command.StartSeries("late", 2));
@@ -92,6 +87,23 @@ class DamagedFolderTest {
         }
     }
 
+    /** It takes a snapshot as it stops, and deletes the segments before the open one. */
+    private static void stopWithASnapshotFarIntoTheOpenSegment(TestCluster cluster, String id) throws IOException {
+        for (int elections = 0; elections < 10; elections++) {
+            cluster.commitNoOps(ENTRIES);
+            cluster.assertSeriesEverywhere(Map.of("early", 1L));
+            cluster.stop(id);
+            Path folder = cluster.folder(id);
+            if (indexIn(find(folder, SNAPSHOT)) >= indexIn(find(folder, OPEN_SEGMENT)) + ENTRIES) {
+                return;
+            }
+            // A busy machine has caused an election, and each term opens a segment.
+            cluster.start(id);
+            cluster.awaitVoting();
+        }
+        fail("No term lasted for %d entries", ENTRIES);
+    }
+
     private void inflict(Damage damage, TestCluster cluster, String victim) throws IOException {
         Path folder = cluster.folder(victim);
         switch (damage) {
@@ -118,12 +130,17 @@ class DamagedFolderTest {
         }
     }
 
+    /** The latest, if there are several. */
     private static Path find(Path folder, String name) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
             return files.filter(file -> file.getFileName().toString().matches(name))
-                    .findFirst()
+                    .max(Comparator.comparingLong(DamagedFolderTest::indexIn))
                     .orElseThrow();
         }
+    }
+
+    private static long indexIn(Path file) {
+        return Long.parseLong(file.getFileName().toString().replaceAll(".*_|\\.md5", ""));
     }
 
     private static void flip(Path file, int position) throws IOException {

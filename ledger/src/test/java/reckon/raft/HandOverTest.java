@@ -51,7 +51,7 @@ class HandOverTest {
             String first = cluster.leaderId();
             // The library has no hook for this. Its writer calls this field after each sync, and so never makes
             // another.
-            RaftNode node = cluster.leader().node();
+            RaftNode node = cluster.running.get(first).node();
             var log = ((RaftServer.Division) fieldOf(node, "division").get(node)).getRaftLog();
             Object writer = fieldOf(log, "fileLogWorker").get(log);
             Field afterSync = fieldOf(writer, "submitUpdateCommitEvent");

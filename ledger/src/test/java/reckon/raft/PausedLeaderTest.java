@@ -27,18 +27,16 @@ class PausedLeaderTest {
             Process process = startAsProcess(cluster.config("c0"), 250);
             try {
                 cluster.await("c0 to join", () -> hasSaid("VOTING"));
-                makeLeader(cluster);
-                signal(process, "STOP");
+                pauseAsLeader(cluster, process);
                 cluster.commit(new Command.StartSeries("while-paused", 1));
                 Thread.sleep(Duration.ofSeconds(PAUSE_SECONDS));
 
-                said.clear();
                 Writer input = process.outputWriter();
                 input.append("\n").flush();
                 signal(process, "CONT");
                 cluster.await("its no-op", () -> hasSaid("outcome"));
                 assertThat(said).noneMatch(line -> line.startsWith("outcome Applied"));
-                cluster.await("it to follow", () -> hasSaid("follows") && hasSaid("while-paused"));
+                cluster.await("it to follow", () -> !leads() && hasSaid("while-paused"));
                 assertThat(said).noneMatch(line -> line.contains("server stopped"));
             } finally {
                 process.destroyForcibly().waitFor();
@@ -54,8 +52,7 @@ class PausedLeaderTest {
             Process process = startAsProcess(cluster.config("c0"), 250);
             try {
                 cluster.await("c0 to join", () -> hasSaid("VOTING"));
-                makeLeader(cluster);
-                signal(process, "STOP");
+                pauseAsLeader(cluster, process);
                 cluster.stop("c1", "c2");
                 cluster.wipe("c1");
                 cluster.wipe("c2");
@@ -100,19 +97,25 @@ class PausedLeaderTest {
         }
     }
 
-    /** Once one of the others is down, a hand-over can only go to c0. The other then returns. */
-    private void makeLeader(TestCluster cluster) {
-        String other = cluster.followerIds().getFirst();
-        cluster.stop(other);
-        cluster.await("c0 to lead", () -> {
-            cluster.running
-                    .values()
-                    .forEach(one -> one.handOver().exceptionally(_ -> null).join());
-            return hasSaid("leads");
-        });
-        cluster.start(other);
-        cluster.await(
-                other + " to vote", () -> cluster.running.get(other).standing().phase() == Standing.Phase.VOTING);
+    /** A process that has just started is slow, and may lose the leadership before the signal reaches it. */
+    private void pauseAsLeader(TestCluster cluster, Process process) throws Exception {
+        do {
+            signal(process, "CONT");
+            cluster.await("c0 to lead", () -> {
+                cluster.running
+                        .values()
+                        .forEach(one -> one.handOver().exceptionally(_ -> null).join());
+                return leads();
+            });
+            signal(process, "STOP");
+        } while (!leads());
+    }
+
+    private boolean leads() {
+        return said.stream()
+                .filter(line -> line.matches("leads .*|follows"))
+                .reduce("", (_, later) -> later)
+                .startsWith("leads");
     }
 
     private boolean hasSaid(String text) {
@@ -139,10 +142,11 @@ class PausedLeaderTest {
         return process;
     }
 
-    private static void signal(Process process, String name) throws Exception {
+    private void signal(Process process, String name) throws Exception {
         assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
                         .start()
                         .waitFor())
+                .as("signalling %s, which said %s", process, said)
                 .isZero();
     }
 }

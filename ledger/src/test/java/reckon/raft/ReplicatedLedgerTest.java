@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,22 +83,18 @@ class ReplicatedLedgerTest {
                             .<byte[]>read(view ->
                                     view.execution(largeId).orElseThrow().plan()))
                     .isEqualTo(plan);
-            long term = cluster.terms.get(cluster.leaderId());
-            cluster.commit(new Command.Publish(largeId, term, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
+            cluster.commitInTerm(
+                    term -> new Command.Publish(largeId, term, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
             cluster.commit(new Command.MarkPublished(largeId, null));
             Reply admitted = cluster.commit(new Command.Admit("night", "a", true, 0, 0, new byte[1]));
             String runId = ((Reply.Admitted) admitted).run().id();
             List<OutputFile> files = IntStream.range(0, 50_000)
                     .mapToObj(i -> new OutputFile("lines", "/staged/" + runId + "/" + i + ".parquet", i, i))
                     .toList();
-            cluster.commit(new Command.Publish(
+            cluster.commitInTerm(term -> new Command.Publish(
                     runId, term, 0, new TreeMap<>(), new TreeMap<>(Map.of("INV", 41L)), files, "{}"));
 
-            var _ = CompletableFuture.allOf(
-                            Stream.generate(() -> cluster.leader().submit(new Command.NoOp(), TIMEOUT))
-                                    .limit(1_000)
-                                    .toArray(CompletableFuture[]::new))
-                    .join();
+            cluster.commitNoOps(1_000);
             Path folder = cluster.folder(cluster.leaderId());
             cluster.await("the log to shrink", () -> TestCluster.bytesIn(folder) < plan.length / 3);
 
@@ -128,15 +123,15 @@ class ReplicatedLedgerTest {
             assertThat(follower.submit(new Command.NoOp(), TIMEOUT).join()).isInstanceOf(Outcome.NotSubmitted.class);
 
             Reply admitted = cluster.commit(new Command.Admit("night", "a", false, 0, 0, new byte[0]));
-            String first = cluster.leaderId();
-            Command late = new Command.Fail(((Reply.Admitted) admitted).run().id(), cluster.terms.get(first), "", "");
-            cluster.leader().handOver().join();
-            cluster.await("the old leader to be told", () -> !cluster.terms.containsKey(first));
-            assertThat(cluster.leaderId()).isNotEqualTo(first);
+            Map.Entry<String, Long> first = cluster.leadership();
+            Command late = new Command.Fail(((Reply.Admitted) admitted).run().id(), first.getValue(), "", "");
+            cluster.askLeader(ReplicatedLedger::handOver).join();
+            cluster.await("the old leader to be told", () -> !cluster.terms.containsValue(first.getValue()));
+            assertThat(cluster.leadership()).isNotEqualTo(Map.entry(first.getKey(), first.getValue() + 1));
             assertThat(((Reply.Refused) cluster.commit(late)).reason()).isEqualTo(Reply.Reason.STALE_TERM);
 
-            ReplicatedLedger alone = cluster.leader();
             cluster.stop(cluster.followerIds().toArray(String[]::new));
+            ReplicatedLedger alone = cluster.running.firstEntry().getValue();
             assertThat(alone.submit(new Command.StartSeries("INV", 1), TIMEOUT).join())
                     .isNotInstanceOf(Outcome.Applied.class);
             assertThat(alone.read(LedgerView::series)).isEmpty();

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,8 +37,10 @@ class RestartTest {
         cluster.commit(new Command.StartSeries("early", 1));
         cluster.assertSeriesEverywhere(Map.of("early", 1L));
         leader = cluster.leaderId();
-        first = cluster.followerIds().get(0);
-        second = cluster.followerIds().get(1);
+        List<String> followers =
+                Stream.of(cluster.ids()).filter(id -> !id.equals(leader)).toList();
+        first = followers.get(0);
+        second = followers.get(1);
     }
 
     @AfterEach
@@ -60,9 +63,12 @@ class RestartTest {
 
     @Test
     void memberWhoseDiskFailsStopsAndThenPassesTheGateAgain() throws Exception {
-        cluster.wipe(first);
+        // It says so only until it starts again, which a slow commit could outlast.
+        var stopped =
+                CompletableFuture.runAsync(() -> awaitDetail(first, "server stopped"), Thread::startVirtualThread);
+        Files.move(cluster.folder(first), root.resolve("failed"));
         cluster.commit(new Command.StartSeries("late", 2));
-        awaitDetail(first, "server stopped");
+        stopped.join();
         cluster.awaitVoting();
         cluster.stop(second);
         cluster.assertSeriesEverywhere(BOTH);
@@ -180,7 +186,7 @@ class RestartTest {
                         .replace(first, TestCluster.newMember("c3"))
                         .join())
                 .hasMessageContaining("does not answer at that address");
-        cluster.leader().replace(first, fresh).join();
+        cluster.askLeader(it -> it.replace(first, fresh)).join();
         cluster.awaitVoting();
         assertThat(cluster.leader().members()).isEqualTo(cluster.members);
 
@@ -203,8 +209,8 @@ class RestartTest {
         cluster.members.removeIf(member -> !member.id().equals(leader));
         cluster.members.addAll(List.of(slow, quick));
         cluster.start("c4");
-        var waiting = cluster.leader().replace(first, slow);
-        cluster.leader().replace(second, quick).join();
+        var waiting = cluster.askLeader(it -> it.replace(first, slow));
+        cluster.askLeader(it -> it.replace(second, quick)).join();
         cluster.start("c3");
         waiting.join();
         assertThat(cluster.leader().members()).isEqualTo(cluster.members);
@@ -276,7 +282,7 @@ class RestartTest {
         cluster.members.removeIf(member -> member.id().equals(first));
         cluster.members.add(fresh);
         cluster.start("c3");
-        cluster.leader().replace(first, fresh).join();
+        cluster.askLeader(it -> it.replace(first, fresh)).join();
         cluster.commit(new Command.StartSeries("late", 2));
         cluster.assertSeriesEverywhere(BOTH);
 

@@ -90,7 +90,7 @@ class StoredLedgerTest {
                             .filter(answer -> answer.leave() == PeerLinks.Leave.GRANTED)
                             .isPresent());
             for (Member member : cluster.members) {
-                for (Integer earlier : new Integer[] {null, 3}) {
+                for (Integer earlier : new Integer[] {null, 3, 4}) {
                     assertThat(links.ask(member, new Question(Wish.JOIN, asker, earlier))
                                     .join())
                             .isEmpty();
@@ -102,8 +102,8 @@ class StoredLedgerTest {
     @Test
     void refusesALaterFormat() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1)) {
-            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":5}");
-            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 5");
+            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":6}");
+            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 6");
         }
     }
 

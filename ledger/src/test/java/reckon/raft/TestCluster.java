@@ -20,12 +20,15 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -42,10 +45,9 @@ import reckon.peers.Role;
 final class TestCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /** A port is free until its member starts, so two draws at random could give the same. */
-    /** Processes of tests that run side by side each have a range. */
+    /** A port is free until its member starts, so each process of tests counts through a range of its own. */
     private static final AtomicInteger NEXT_PORT = new AtomicInteger(10_000
-            + 1_500 * Integer.getInteger("reckon.fork", 0)
+            + 1_500 * (Integer.getInteger("reckon.fork", 0) % 15)
             + ThreadLocalRandom.current().nextInt(500));
 
     final List<Member> members = new ArrayList<>();
@@ -153,15 +155,20 @@ final class TestCluster implements AutoCloseable {
         Stream.of(ids).forEach(terms::remove);
     }
 
-    String leaderId() {
-        List<String> found = new ArrayList<>();
+    /** The leader and its term. A busy machine can end that term at any moment. */
+    Map.Entry<String, Long> leadership() {
+        List<Map.Entry<String, Long>> found = new ArrayList<>();
         await(
                 "a leader",
                 () -> terms.entrySet().stream()
                         .max(Map.Entry.comparingByValue())
-                        .map(leader -> found.add(leader.getKey()))
+                        .map(found::add)
                         .isPresent());
         return found.getFirst();
+    }
+
+    String leaderId() {
+        return leadership().getKey();
     }
 
     ReplicatedLedger leader() {
@@ -183,6 +190,47 @@ final class TestCluster implements AutoCloseable {
         return replies.getFirst();
     }
 
+    /** @param command takes the leader's term */
+    Reply commitInTerm(LongFunction<Command> command) {
+        long term = leadership().getValue();
+        Reply reply = commit(command.apply(term));
+        return reply instanceof Reply.Refused refused
+                        && refused.reason() == Reply.Reason.STALE_TERM
+                        && leadership().getValue() != term
+                ? commitInTerm(command)
+                : reply;
+    }
+
+    /** Asks the next leader if the request fails and this one's term has ended. Any other failure counts. */
+    CompletableFuture<Void> askLeader(Function<ReplicatedLedger, CompletableFuture<Void>> request) {
+        return askLeader(request, System.nanoTime() + TIMEOUT.toNanos());
+    }
+
+    private CompletableFuture<Void> askLeader(
+            Function<ReplicatedLedger, CompletableFuture<Void>> request, long deadline) {
+        Map.Entry<String, Long> leadership = leadership();
+        ReplicatedLedger asked = running.get(leadership.getKey());
+        return request.apply(asked)
+                .exceptionallyComposeAsync(
+                        failure -> {
+                            boolean stillLeads =
+                                    asked.submit(new Command.NoOp(), TIMEOUT).join() instanceof Outcome.Applied
+                                            && asked.leadingTerm() == leadership.getValue();
+                            return stillLeads || System.nanoTime() > deadline
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : askLeader(request, deadline);
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    /** All at once. */
+    void commitNoOps(int count) {
+        ReplicatedLedger leader = leader();
+        Stream.generate(() -> leader.submit(new Command.NoOp(), TIMEOUT)).limit(count).toList().stream()
+                .filter(outcome -> !(outcome.join() instanceof Outcome.Applied))
+                .forEach(_ -> commit(new Command.NoOp()));
+    }
+
     void awaitVoting() {
         await(
                 "every member to vote",
@@ -194,11 +242,16 @@ final class TestCluster implements AutoCloseable {
     /** Waits until every running member has applied all that is committed, and checks what they then hold. */
     void assertSeriesEverywhere(Map<String, Long> expected) {
         commit(new Command.NoOp());
-        long index = leader().read(LedgerView::appliedIndex);
+        long index = lastEntryAppliedBy(leader());
         running.forEach((id, member) -> {
-            await(id + " to catch up", () -> member.read(LedgerView::appliedIndex) >= index);
+            await(id + " to catch up", () -> lastEntryAppliedBy(member) >= index);
             assertThat(member.read(LedgerView::committedSeries)).as(id).isEqualTo(expected);
         });
+    }
+
+    /** The ledger's own index counts only the entries that changed it. */
+    static long lastEntryAppliedBy(ReplicatedLedger member) {
+        return member.node().machine().getLastAppliedTermIndex().getIndex();
     }
 
     void await(String what, BooleanSupplier condition) {

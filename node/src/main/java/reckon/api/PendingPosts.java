@@ -27,7 +27,7 @@ final class PendingPosts {
     private static final String NO_TICKET = "";
 
     /** @param body its digest, since an answer is kept for longer than a large body may be */
-    private record Key(Route route, List<String> arguments, String body, String ticket) {}
+    private record Key(Route route, List<String> arguments, String body, String ticket, Caller caller) {}
 
     private final Semaphore largeWork = new Semaphore(Request.MOST_LARGE);
 
@@ -51,7 +51,8 @@ final class PendingPosts {
                 route,
                 request.arguments(),
                 Sha256.of(request.body()),
-                request.query().getOrDefault("ticket", otherwise));
+                request.query().getOrDefault("ticket", otherwise),
+                request.caller());
         long endNanos = System.nanoTime() + wait.toNanos();
         CompletableFuture<Optional<?>> answer = joinOrStart(key, request);
         while (answer == null) {

@@ -4,8 +4,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ExpectedFile;
+import reckon.plan.Mounts;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory;
 
@@ -21,6 +24,8 @@ import reckon.plan.index.IndexHistory;
  * @param maxRejects how many bad rows store_rejects may leave out
  * @param allowDuplicates whether its keys may be among other runs' claims
  * @param lastSeen for some series, a number that the caller knows to have been given out
+ * @param dryRun whether it is a trial, whose {@code key} only shows which paths would find its tables
+ * @param mounts by the first name of a path, where it is read instead of under {@code input}
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -42,7 +47,10 @@ public record PipelineRequest(
         List<ExpectedFile> expect,
         @Nullable Long maxRejects,
         Boolean allowDuplicates,
-        SortedMap<String, Long> lastSeen) {
+        SortedMap<String, Long> lastSeen,
+        Boolean dryRun,
+        String priority,
+        SortedMap<String, String> mounts) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -54,14 +62,40 @@ public record PipelineRequest(
             throw new ReckonException(ReckonException.Kind.USAGE, "--max-rejects cannot be negative");
         }
         allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
+        dryRun = Objects.requireNonNullElse(dryRun, false);
+        priority =
+                Priority.parse(Objects.requireNonNullElse(priority, "normal")).text();
         file = Objects.requireNonNullElse(file, "pipeline");
         variables = Objects.requireNonNullElseGet(variables, TreeMap::new);
+        mounts = Objects.requireNonNullElseGet(mounts, TreeMap::new);
+        mounts.forEach(Mounts::check);
         lastSeen = Objects.requireNonNullElseGet(lastSeen, TreeMap::new);
         timeZone = Objects.requireNonNullElse(timeZone, "UTC");
         plan = Objects.requireNonNullElse(plan, "auto");
         without = Objects.requireNonNullElse(without, List.of());
         expect = Objects.requireNonNullElse(expect, List.of());
         edges = Objects.requireNonNullElse(edges, "auto");
+    }
+
+    /** What its paths are relative to, as in {@link Mounts#root}. */
+    public String root() {
+        return new Mounts(input, mounts).root();
+    }
+
+    /** The key whose run it repeats, if there is one. */
+    public @Nullable String usedKey() {
+        return dryRun ? null : key;
+    }
+
+    /** The fields by which it sets aside a guard against a second bill, a lost bill or a gap. */
+    public List<String> overrides() {
+        return Stream.of(
+                        again ? "again" : "",
+                        allowDuplicates ? "allow_duplicates" : "",
+                        allowGaps ? "allow_gaps" : "",
+                        replaces != null ? "replaces" : "")
+                .filter(field -> !field.isEmpty())
+                .toList();
     }
 
     public IndexHistory.Waivers waivers() {

@@ -12,11 +12,11 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 
 /**
- * A request that carried the token.
+ * A request whose caller may use its route.
  *
  * @param arguments what the route's groups matched in the path, decoded
  */
-public record Request(List<String> arguments, Map<String, String> query, String body) {
+public record Request(List<String> arguments, Map<String, String> query, String body, Caller caller) {
     static final int SMALL_BYTES = 256 << 10;
     static final int MOST_LARGE = 8;
     private static final Duration LONGEST_WAIT = Duration.ofHours(1);
@@ -35,7 +35,7 @@ public record Request(List<String> arguments, Map<String, String> query, String 
             throw e.getCause() instanceof ReckonException refusal
                     ? refusal
                     : new ReckonException(
-                            ReckonException.Kind.USAGE, "the request's JSON is wrong: " + e.getOriginalMessage(), e);
+                            ReckonException.Kind.USAGE, "the request's JSON is wrong: " + JsonMistakes.describe(e), e);
         }
     }
 
@@ -50,6 +50,18 @@ public record Request(List<String> arguments, Map<String, String> query, String 
                             "the request's JSON has half of a surrogate pair, which is no character, in `"
                                     + tokens.streamReadContext().pathAsPointer() + "`");
                 }
+            }
+        }
+    }
+
+    /** For a POST, where {@code ?dry_run=true} would otherwise publish. */
+    void requireNoOptionInQuery() {
+        for (String name : query.keySet()) {
+            if (!List.of("", "wait", "ticket").contains(name)) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        "a POST's address takes only `wait` and `ticket`, and not `" + name
+                                + "`. Options go into its JSON.");
             }
         }
     }

@@ -1,16 +1,37 @@
 package reckon.api;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.TokenRole;
 
 /**
  * One path of the API. A handler runs on a thread of its own and may block. It returns a {@link Page}, a record to send
  * as JSON, or nothing for 404.
  *
  * @param joins whether the work may outlast the request, as in {@link PendingPosts}
+ * @param role the least that a caller needs, which is a reader's for a GET and else an operator's; null if anyone may ask
+ * @param patience for how long a request waits for a leader, if its clients do not ask again
  */
-public record Route(String method, Pattern path, boolean joins, Function<Request, Optional<?>> handler) {
+public record Route(
+        String method,
+        Pattern path,
+        boolean joins,
+        @Nullable TokenRole role,
+        Duration patience,
+        Function<Request, Optional<?>> handler) {
+    private Route(String method, String path, boolean joins, Function<Request, Optional<?>> handler) {
+        this(
+                method,
+                pattern(path),
+                joins,
+                method.equals("GET") ? TokenRole.READER : TokenRole.OPERATOR,
+                Duration.ZERO,
+                handler);
+    }
+
     /** A response that is already encoded. */
     public record Page(String contentType, byte[] content) {
         public static Page json(Object value) {
@@ -23,21 +44,26 @@ public record Route(String method, Pattern path, boolean joins, Function<Request
 
     /** Each {@code *} in the path stands for one segment. */
     public static Route get(String path, Function<Request, Optional<?>> handler) {
-        return new Route("GET", pattern(path), false, handler);
+        return new Route("GET", path, false, handler);
     }
 
     /** For a read that can take long. Its client may poll, as for a POST. */
     public static Route slowGet(String path, Function<Request, Optional<?>> handler) {
-        return new Route("GET", pattern(path), true, handler);
+        return new Route("GET", path, true, handler);
     }
 
     public static Route post(String path, Function<Request, Optional<?>> handler) {
-        return new Route("POST", pattern(path), true, handler);
+        return new Route("POST", path, true, handler);
     }
 
     /** For a quick request that must be served even when the pending ones are at their limit. */
     public static Route postAnew(String path, Function<Request, Optional<?>> handler) {
-        return new Route("POST", pattern(path), false, handler);
+        return new Route("POST", path, false, handler);
+    }
+
+    /** Load balancers ask with HEAD, and have no token. */
+    boolean takes(String asked) {
+        return method.equals(role == null && asked.equals("HEAD") ? "GET" : asked);
     }
 
     /** Whether it only reports on runs, or on what they have published. */
@@ -47,7 +73,16 @@ public record Route(String method, Pattern path, boolean joins, Function<Request
     }
 
     public Route with(Function<Request, Optional<?>> other) {
-        return new Route(method, path, joins, other);
+        return new Route(method, path, joins, role, patience, other);
+    }
+
+    /** @param least null for a route that needs no token */
+    public Route openTo(@Nullable TokenRole least) {
+        return new Route(method, path, joins, least, patience, handler);
+    }
+
+    public Route waitingForALeader(Duration longest) {
+        return new Route(method, path, joins, role, longest, handler);
     }
 
     private static Pattern pattern(String path) {

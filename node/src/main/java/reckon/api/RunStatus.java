@@ -33,6 +33,10 @@ public record RunStatus(
         @Nullable String replacedBy,
         boolean retired,
         boolean refused,
+        String priority,
+        int yields,
+        boolean trial,
+        @Nullable String expires,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unprotected,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings,
         @JsonUnwrapped Figures figures) {

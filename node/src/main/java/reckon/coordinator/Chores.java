@@ -66,7 +66,7 @@ public final class Chores {
             LOG.warn("Work on run {} will be tried again: {}", run.key(), e.toString());
             if (e instanceof ReckonException) {
                 // If it does not, status says so and the leadership is handed over.
-                var _ = publisher.takesWrites();
+                publisher.checkWrites();
             }
             LockSupport.parkNanos(RETRY.toNanos());
         } finally {

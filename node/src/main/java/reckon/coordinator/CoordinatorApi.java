@@ -1,9 +1,6 @@
 package reckon.coordinator;
 
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,23 +8,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reckon.api.ClusterStatus;
-import reckon.api.NotLeaderException;
+import reckon.api.ApiJson;
+import reckon.api.Caller;
 import reckon.api.PipelineRequest;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.Cancellation;
 import reckon.coordinator.admission.Ticket;
-import reckon.coordinator.commit.Publisher;
-import reckon.coordinator.commit.RecordedNumbers;
-import reckon.coordinator.planning.PublishedView;
-import reckon.coordinator.running.SchedulerHost;
+import reckon.coordinator.checks.RunChecks;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
@@ -38,25 +32,39 @@ import reckon.net.Sha256;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport;
-import reckon.plan.WarehouseMark;
-import reckon.protocol.WorkerInfo;
-import reckon.raft.Standing;
-import reckon.schedule.WorkerView;
-import reckon.web.Metrics;
+import reckon.plan.TokenRole;
+import reckon.plan.Trials;
+import reckon.warehouse.TrialOutput;
+import reckon.warehouse.Warehouse;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The routes of docs/api.md that concern runs, series and status.
+ * The routes of docs/api.md that concern runs and series.
  *
  * @param leadership throws unless this coordinator leads
  */
-record CoordinatorApi(
-        CoordinatorConfig config, Services services, Supplier<Leadership> leadership, BooleanSupplier warmingUp) {
-    private static final int LISTED_RUNS = 1000;
+record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
 
     /** A client then asks again. */
     private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(30);
 
-    private record Output(String key, String output, SortedMap<String, List<String>> tables) {}
+    private record Output(
+            String key,
+            String output,
+            SortedMap<String, List<String>> tables,
+            @Nullable String notice) {
+        static Output of(String key, String output, List<TaskReport.OutputFile> files, @Nullable String notice) {
+            return new Output(
+                    key,
+                    output,
+                    files.stream()
+                            .collect(Collectors.groupingBy(
+                                    TaskReport.OutputFile::table,
+                                    TreeMap::new,
+                                    Collectors.mapping(TaskReport.OutputFile::location, Collectors.toList()))),
+                    notice);
+        }
+    }
 
     private record SeriesStart(@Nullable Long last) {}
 
@@ -64,19 +72,24 @@ record CoordinatorApi(
 
     List<Route> routes() {
         return List.of(
-                Route.get("/v1/node", _ -> Optional.of(self())),
-                Route.get("/v1/status", _ -> Optional.of(status(leadership.get()))),
                 Route.post(
-                        "/v1/explain",
-                        request -> Optional.of(
-                                leadership.get().admission().explain(request.bodyAs(PipelineRequest.class)))),
-                Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request))),
+                                "/v1/explain",
+                                request -> Optional.of(
+                                        leadership.get().admission().explain(request.bodyAs(PipelineRequest.class))))
+                        .openTo(TokenRole.SUBMITTER),
+                Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request)))
+                        .openTo(TokenRole.SUBMITTER),
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
-                Route.get("/metrics", _ -> Optional.of(metrics())),
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
+                Route.get("/v1/runs/*/analysis", request -> analysis(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
-                Route.slowGet("/v1/runs/*/output", request -> output(request.argument())),
-                Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
+                Route.slowGet("/v1/runs/*/output", request -> output(request.argument(), false)),
+                Route.slowGet("/v1/runs/*/output/verified", request -> output(request.argument(), true)),
+                Route.postAnew(
+                                "/v1/runs/*/cancel",
+                                request -> cancel(leadership.get(), request.argument(), request.caller()))
+                        .openTo(TokenRole.SUBMITTER),
+                Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
                 Route.post(
                         "/v1/series/*",
@@ -86,145 +99,44 @@ record CoordinatorApi(
                         request -> Optional.of(moveSeries(leadership.get(), request, Command.AdvanceSeries::new))));
     }
 
-    private ClusterStatus.Self self() {
-        Standing standing = services.majority().ledger().standing();
-        return new ClusterStatus.Self(
-                config.id(),
-                config.address().toString(),
-                ProcessHandle.current().pid(),
-                ProcessHandle.current()
-                                .info()
-                                .totalCpuDuration()
-                                .orElse(Duration.ZERO)
-                                .toMillis()
-                        / 1000.0,
-                config.folder().toString(),
-                standing.phase() != Standing.Phase.VOTING
-                        ? standing.detail()
-                        : warmingUp.getAsBoolean() ? "warming up" : null,
-                standing.phase() == Standing.Phase.BLOCKED,
-                services.majority().otherLeader());
+    private Optional<ObjectNode> record(Leadership leader, String key) {
+        leader.publisher().requireInStep();
+        return services.majority()
+                .readFresh(view -> view.run(key))
+                .map(run -> ShownRun.of(
+                        run,
+                        leader.views().status(run),
+                        services,
+                        leader.publisher().failedPlans()));
     }
 
-    private ClusterStatus status(Leadership leader) {
-        record Read(List<Run> runs, List<Refusal> refusals, SortedMap<String, Long> series) {}
-        Optional<String> outdated = leader.publisher().whyOutdated();
-        List<Ticket> underWay =
-                outdated.isPresent() ? List.of() : leader.admission().underWay();
-        Read read = services.majority()
-                .readFresh(view -> outdated.isPresent()
-                        ? new Read(List.of(), view.refusals(), new TreeMap<>())
-                        : new Read(view.runs(), view.refusals(), view.series()));
-        RecordedNumbers recorded =
-                leader.publisher().awaitNumbers(read.runs(), read.series().keySet());
-        return new ClusterStatus(
-                services.majority().ledger().members().stream()
-                        .map(member -> new ClusterStatus.Coordinator(
-                                member.id(),
-                                CoordinatorConfig.addressOf(member).toString(),
-                                member.id().equals(config.id())))
-                        .toList(),
-                workers(leader.scheduler()),
-                listed(leader, read.runs(), underWay, recorded),
-                read.refusals().stream()
-                        .map(refusal -> new ClusterStatus.Refusal(
-                                refusal.key(),
-                                Instant.ofEpochMilli(refusal.submittedAtMillis())
-                                        .toString(),
-                                refusal.error()))
-                        .toList(),
-                recorded.shown(read.series(), read.runs()),
-                leader.catalog().lastKnown(),
-                warehouse(leader.publisher()
-                        .problem()
-                        .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
-                outdated.map(_ -> leader.publisher().isBehind()
-                                ? "the ledger is behind its warehouse"
-                                : "the ledger has not been compared with its warehouse since the start")
-                        .orElse(null));
-    }
-
-    private ClusterStatus.Warehouse warehouse(Optional<String> problem) {
-        Optional<WarehouseMark> mark = services.majority().read(LedgerView::warehouse);
-        return new ClusterStatus.Warehouse(
-                services.warehouseAddress(),
-                mark.map(WarehouseMark::warehouseId).orElse(null),
-                mark.map(WarehouseMark::epoch).orElse(0L),
-                problem.orElse(null));
-    }
-
-    /** One for each key. A submission that is being planned takes the place of its key's failed run. */
-    private static List<RunStatus> listed(
-            Leadership leader, List<Run> runs, List<Ticket> underWay, RecordedNumbers recorded) {
-        Map<String, Ticket> planning = new LinkedHashMap<>();
-        underWay.forEach(ticket -> planning.putIfAbsent(ticket.submission.key(), ticket));
-        List<RunStatus> listed = new ArrayList<>();
-        for (int i = 0; i < runs.size(); i++) {
-            Run run = runs.get(i);
-            Ticket again = planning.get(run.key());
-            if (run.state() != Run.State.FAILED
-                    || again == null
-                    || again.submission.time().toEpochMilli() <= run.admittedAtMillis()) {
-                planning.remove(run.key());
-                if (i >= runs.size() - LISTED_RUNS || run.state().isUndecided()) {
-                    listed.add(leader.views().status(run, recorded.has(run)));
-                }
-            }
-        }
-        planning.values().forEach(ticket -> listed.add(RunViews.beingPlanned(ticket)));
-        return listed;
-    }
-
-    private Route.Page metrics() {
-
-        try {
-            return Metrics.of(self(), Optional.of(status(leadership.get())));
-        } catch (NotLeaderException e) {
-            return Metrics.of(self(), Optional.empty());
-        }
+    private Optional<ObjectNode> analysis(Leadership leader, String key) {
+        return services.majority()
+                .read(view -> view.run(key))
+                .flatMap(run -> leader.views().scheduler().record(run.id()))
+                .map(record -> record.detail().analysis())
+                .map(analysis ->
+                        ApiJson.MAPPER.<ObjectNode>valueToTree(analysis).put("text", analysis.text()));
     }
 
     private Optional<Route.Page> detail(Leadership leader, String key) {
         return services.majority().read(view -> view.run(key)).flatMap(leader.views()::detail);
     }
 
-    private static List<ClusterStatus.Worker> workers(SchedulerHost scheduler) {
-        List<ClusterStatus.Worker> workers = new ArrayList<>();
-        scheduler.workers().forEach(view -> workers.add(worker(view, view.sitsOut())));
-        scheduler.keptOut().all().forEach(out -> {
-            workers.removeIf(worker -> worker.id().equals(out.worker().id()) && !worker.alive());
-            if (workers.stream()
-                    .noneMatch(worker -> worker.id().equals(out.worker().id()))) {
-                workers.add(worker(new WorkerView(out.worker(), false, 0), "kept out, since " + out.cause()));
-            }
-        });
-        return workers;
-    }
-
-    private static ClusterStatus.Worker worker(WorkerView view, @Nullable String waitingFor) {
-        WorkerInfo info = view.worker();
-        return new ClusterStatus.Worker(
-                info.id(),
-                info.machine(),
-                info.zone(),
-                info.address(),
-                info.slots(),
-                info.memoryBytes(),
-                info.pid(),
-                info.dir(),
-                view.alive(),
-                view.attempts(),
-                waitingFor);
-    }
-
     private static RunStatus submit(Leadership leader, Request request) {
         String ticket = request.query().get("ticket");
         PipelineRequest pipeline = request.bodyAs(PipelineRequest.class);
+        Caller caller = request.caller();
+        if (!pipeline.dryRun()) {
+            pipeline.overrides().forEach(field -> caller.require(TokenRole.OPERATOR, "A run with `" + field + "`"));
+        }
+        // Tickets of earlier releases all came with the cluster's token.
+        String scope = caller.equals(Caller.CLUSTER) ? "" : caller.name() + "\n";
         String id = ticket == null
                 ? Command.Submit.NO_TICKET + UUID.randomUUID()
-                : Sha256.of(ticket + " " + request.body());
+                : Sha256.of(scope + ticket + " " + request.body());
         try {
-            return leader.views().status(leader.admission().admit(pipeline, id));
+            return leader.views().status(leader.admission().admit(pipeline, id, caller.name()));
         } catch (ReckonException e) {
             if (ticket == null && LedgerState.CANCELLED.equals(e.getMessage())) {
                 throw new ReckonException(
@@ -275,31 +187,46 @@ record CoordinatorApi(
         return services.majority().read(find);
     }
 
-    private Optional<Output> output(String key) {
+    private Optional<Output> output(String key, boolean verify) {
         // A ledger that is behind its warehouse would deny runs that are published.
-        Publisher publisher = leadership.get().publisher();
-        publisher.requireInStep();
-        return publisher.reading(() -> checkedOutput(key));
+        Leadership leader = leadership.get();
+        leader.publisher().requireInStep();
+        if (verify
+                && services.majority()
+                        .readFresh(view -> view.run(key))
+                        .filter(Run::isTrial)
+                        .isPresent()) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "'" + key + "' is a trial, and only a published run can be verified.");
+        }
+        RunChecks checks = leader.admission().checks;
+        return leader.publisher().reading(() -> checkedOutput(key, run -> checks.checkedManifestOf(run, verify)));
     }
 
-    private Optional<Output> checkedOutput(String key) {
-        Optional<Run> run = services.majority()
-                .readFresh(view -> view.run(key))
-                .filter(found -> found.state().isCommitted() && found.retention() == Retention.KEPT);
-        run.ifPresent(found -> PublishedView.requireWhole(services, found));
-        return run.flatMap(_ -> services.warehouse().find(key))
-                .map(published -> new Output(
-                        key,
-                        published.location(),
-                        published.files().stream()
-                                .collect(Collectors.groupingBy(
-                                        TaskReport.OutputFile::table,
-                                        TreeMap::new,
-                                        Collectors.mapping(TaskReport.OutputFile::location, Collectors.toList())))));
+    private Optional<Output> checkedOutput(String key, Function<Run, Optional<Warehouse.Published>> manifest) {
+        Optional<Run> latest = services.majority().readFresh(view -> view.run(key));
+        if (latest.isPresent() && latest.get().state() == Run.State.TRIED) {
+            return TrialOutput.of(services.warehouseAddress(), latest.get().id())
+                    .find()
+                    .map(found -> Output.of(key, found.location(), found.files(), Trials.NOTICE));
+        }
+        return latest.filter(found -> found.state().isCommitted() && found.retention() == Retention.KEPT)
+                .flatMap(manifest)
+                .map(published -> Output.of(key, published.location(), published.files(), null));
     }
 
-    private Optional<RunStatus> cancel(Leadership leader, String key) {
+    private Optional<RunStatus> cancel(Leadership leader, String key, Caller caller) {
         leader.publisher().requireUpToDate();
+        Stream<Optional<String>> submitters = Stream.concat(
+                leader.admission().underWay().stream()
+                        .filter(ticket -> ticket.submission.key().equals(key))
+                        .map(ticket -> Optional.of(ticket.submitter)),
+                services.majority().read(view -> view.run(key)).stream()
+                        .filter(run -> run.state().isUndecided())
+                        .map(run -> Optional.ofNullable(run.terms().submitter())));
+        if (!submitters.allMatch(Optional.of(caller.name())::equals)) {
+            caller.require(TokenRole.OPERATOR, "To cancel another's run");
+        }
         List<Ticket> waiting = leader.admission().cancel(key);
         Majority majority = services.majority();
         Optional<Run> run = Cancellation.of(
@@ -309,7 +236,8 @@ record CoordinatorApi(
                 () -> majority.read(view -> waiting.isEmpty() ? view.run(key) : view.unfailedRun(key)));
         // No ticket would tell the next leader of these, and their own threads may not get to record them.
         waiting.stream()
-                .filter(ticket -> ticket.id.startsWith(Command.Submit.NO_TICKET))
+                .filter(ticket -> ticket.id.startsWith(Command.Submit.NO_TICKET)
+                        && !ticket.submission.request().dryRun())
                 .forEach(ticket -> majority.apply(new Command.Refuse(
                         new Refusal(key, ticket.submission.time().toEpochMilli(), LedgerState.CANCELLED),
                         ticket.id,

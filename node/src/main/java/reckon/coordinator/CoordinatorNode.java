@@ -14,10 +14,10 @@ import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.ApiServer;
-import reckon.api.Relay;
 import reckon.api.Route;
 import reckon.coordinator.catalog.CatalogApi;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.compare.DifferencesApi;
 import reckon.coordinator.custody.FirstLook;
 import reckon.coordinator.custody.SecondOpinion;
 import reckon.coordinator.custody.WarehouseWitness;
@@ -55,7 +55,6 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final RemoteSites sites;
     private final Services services;
-    private final Relay relay;
     private final ApiServer api;
     private final FirstLook firstLook;
     private volatile Optional<Leadership> leadership = Optional.empty();
@@ -91,17 +90,21 @@ public final class CoordinatorNode implements AutoCloseable {
                 changes);
         started.complete(services);
         firstLook = new FirstLook(services);
-        Thread rehearsal = startRehearsal(scratch.resolve("rehearsal"), Rehearsal::plan);
+        Thread rehearsal = startRehearsal(
+                scratch.resolve("rehearsal"), folder -> Rehearsal.plan(folder, () -> majority.otherLeader() != null));
         transport.start();
         List<Route> routes = new ArrayList<>(WebPage.routes());
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
-        routes.addAll(new CoordinatorApi(config, services, leader, rehearsal::isAlive).routes());
+        routes.addAll(new StatusApi(config, services, leader, rehearsal::isAlive).routes());
+        routes.addAll(new CoordinatorApi(services, leader).routes());
         routes.addAll(new IndexApi(services, leader).routes());
+        routes.addAll(new DifferencesApi(services, leader).routes());
         routes.addAll(new RepairApi(services, leader).routes());
-        relay = new Relay(config.credentials());
-        routes.addAll(new CatalogApi(config.address(), services, leader, relay).routes());
+        routes.addAll(new CatalogApi(config.address(), leader).routes());
+        TokenApi tokens = new TokenApi(majority, leader);
+        routes.addAll(tokens.routes());
         routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);
-        api = new ApiServer(config.address(), config.credentials(), routes);
+        api = new ApiServer(config.address(), config.credentials(), routes, tokens);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
     }
 
@@ -135,7 +138,6 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void close() {
         api.close();
-        relay.close();
         firstLook.close();
         services.majority().ledger().close();
         leadership.ifPresent(Leadership::end);
@@ -178,9 +180,10 @@ public final class CoordinatorNode implements AutoCloseable {
         private final SecondOpinion secondOpinion = new SecondOpinion();
         private final Set<String> firstWorkers = new HashSet<>();
 
-        /** Workers probe every coordinator, so those that may lead later rehearse too. */
+        /** Workers probe every coordinator, so those that may lead later rehearse too. The first election goes before. */
         private synchronized void noteWorker(String address) {
             if (firstWorkers.size() < LARGE_CLUSTER_WORKERS
+                    && (leadership.isPresent() || started.join().majority().otherLeader() != null)
                     && firstWorkers.add(address)
                     && firstWorkers.size() == LARGE_CLUSTER_WORKERS) {
                 var _ = startRehearsal(

@@ -2,14 +2,14 @@ package reckon.coordinator;
 
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.catalog.CatalogHost;
+import reckon.coordinator.checks.Scrubber;
 import reckon.coordinator.commit.Publisher;
-import reckon.coordinator.commit.RecordingFailures;
 import reckon.coordinator.commit.Retiring;
-import reckon.coordinator.custody.SummingOldRuns;
 import reckon.coordinator.index.AbandonedAdoptions;
 import reckon.coordinator.planning.CommittedPlans;
 import reckon.coordinator.planning.Replanning;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.schedule.WorkerView;
 
 /** What a coordinator runs only while it leads. Each term has its own. */
 public record Leadership(
@@ -26,17 +26,19 @@ public record Leadership(
                 publisher,
                 new Replanning(services.majority(), admission, new CommittedPlans(services, scheduler), term));
         Chores.start(
-                "retiring",
-                services,
-                publisher,
-                new Retiring(services.majority(), services.warehouse(), publisher.custody()));
+                "retiring", services, publisher, new Retiring(services.majority(), services.warehouse(), publisher));
         Chores.start(
                 "adoptions",
                 services,
                 publisher,
                 new AbandonedAdoptions(services.majority(), admission.awaitedAdoptions));
-        Chores.start("summing", services, publisher, new SummingOldRuns(services));
-        Chores.start("failures", services, publisher, new RecordingFailures(publisher.custody()));
+        new Scrubber(
+                        services,
+                        publisher,
+                        admission.checks,
+                        () -> !admission.underWay().isEmpty(),
+                        () -> scheduler.workers().stream().anyMatch(WorkerView::alive))
+                .start();
         return new Leadership(
                 publisher,
                 scheduler,

@@ -13,16 +13,20 @@ import reckon.api.RunStatus;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.admission.Submission;
 import reckon.coordinator.admission.Ticket;
+import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.ledger.Indexes;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
+import reckon.ledger.Terms;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Retention;
+import reckon.plan.Trials;
 import reckon.plan.index.IndexUse;
 
 /** Joins what the ledger, the scheduler and the publisher know of a run. */
@@ -51,7 +55,9 @@ record RunViews(
 
     RunStatus status(Run run, boolean isRecorded) {
         Run.State state = run.state();
-        boolean isMissing = publisher.missingRuns().contains(run);
+        Optional<Terms.Trial> trial = Optional.ofNullable(run.terms().trial());
+        Optional<String> damage = services.majority().read(view -> RunChecks.knownDamageOf(run, view));
+        boolean isMissing = publisher.missingRuns().contains(run) || damage.isPresent();
         Optional<SchedulerHost.Progress> progress =
                 state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
         SortedMap<String, RunStatus.Numbers> series = new TreeMap<>();
@@ -63,17 +69,17 @@ record RunViews(
                 run.key(),
                 run.id(),
                 isMissing ? "missing" : state.name().toLowerCase(Locale.ROOT),
-                state.isCommitted()
+                state.isCommitted() || state == Run.State.TRIED
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
                 isRecorded
                         ? waitingFor(run, state, progress)
                         : "the warehouse to record its numbers"
                                 + publisher.problem().map(": "::concat).orElse(""),
-                isMissing ? missing(run) : errorOf(run),
+                isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
-                        : null,
+                        : trial.map(Terms.Trial::output).orElse(null),
                 Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
                 run.deadlineMillis() == 0
                         ? null
@@ -92,20 +98,42 @@ record RunViews(
                         .orElse(null),
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
+                run.terms().priority().text(),
+                run.terms().yields(),
+                run.isTrial(),
+                trial.filter(_ -> !state.isUndecided())
+                        .map(ended ->
+                                Instant.ofEpochMilli(ended.expiresAtMillis()).toString())
+                        .orElse(null),
                 services.majority().read(view -> view.published().indexes().skippedBy(run)),
-                Lists.join(admission.warningsOf(run.key()), unguarded(run)),
+                Lists.join(
+                        noticeOf(run.isTrial()),
+                        admission.warningsOf(run.key()),
+                        unguarded(run),
+                        services.majority()
+                                .read(view -> RunChecks.lostClaimsOf(run, view).toList())),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
     }
 
-    private static List<String> unguarded(Run run) {
+    private static List<String> noticeOf(boolean isTrial) {
+        return isTrial ? List.of(Trials.NOTICE) : List.of();
+    }
+
+    private List<String> unguarded(Run run) {
         IndexUse use = run.profile().indexes();
         return use != null
                         && use.claims().isEmpty()
                         && !use.waivers().again()
                         && !run.result().drawn().isEmpty()
+                        && !services.majority()
+                                .read(view -> isAdopted(run, view.published().indexes()))
                 ? List.of(
                         "This pipeline draws numbers and declares no unique index, so its next run will be refused. Say what it bills once with CREATE UNIQUE INDEX name ON your_table (your_id).")
                 : List.of();
+    }
+
+    private static boolean isAdopted(Run run, Indexes indexes) {
+        return !indexes.heldBy(run).isEmpty() || !indexes.skippedBy(run).isEmpty();
     }
 
     /** A queued run ends no earlier than the one at the head of its queue. */
@@ -134,7 +162,7 @@ record RunViews(
 
     private static @Nullable String errorOf(Run run) {
         return switch (run.state()) {
-            case QUEUED, RUNNING, COMMITTED, PUBLISHED -> null;
+            case QUEUED, RUNNING, COMMITTED, PUBLISHED, TRIED -> null;
             case FAILED -> run.result().error();
             case VOID -> "An operator made it void after its commit, and it billed nothing. " + numbersOfVoid(run);
         };
@@ -193,8 +221,12 @@ record RunViews(
                 null,
                 false,
                 false,
+                submission.request().priority(),
+                0,
+                submission.request().dryRun(),
+                null,
                 List.of(),
-                List.of(),
+                noticeOf(submission.request().dryRun()),
                 RunStatus.Figures.NONE);
     }
 
@@ -225,7 +257,7 @@ record RunViews(
                         .orElse("the scheduler");
             case COMMITTED -> publisher.obstacle().orElse("the warehouse");
             case PUBLISHED -> run.retention() == Retention.RETIRING ? retirementOf(run) : null;
-            case FAILED, VOID -> null;
+            case FAILED, VOID, TRIED -> null;
         };
     }
 }

@@ -15,8 +15,10 @@ public sealed interface GateMessage {
      * An invitation that holds only for a worker which sees this entry of this warehouse.
      *
      * @param mark null while the ledger has no warehouse
+     * @param hasWork whether a run is going on
      */
-    record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite) implements GateMessage {}
+    record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite, boolean hasWork)
+            implements GateMessage {}
 
     record KeptOut(WorkerInfo worker, String cause) implements GateMessage {}
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,15 +26,24 @@ public final class WorkerGate {
 
     private final Consumer<Message.Invite> accept;
     private final BiConsumer<String, String> decline;
+    private final Predicate<GateMessage.Welcome> isReady;
     private GateMessage.@Nullable Welcome latest;
+    private boolean ready;
     private boolean cleared;
     private boolean looking;
     private boolean doubtsWrites;
     private long lookedNanos;
     private @Nullable String cause;
 
-    /** @param decline takes the leader's address and the cause */
-    public WorkerGate(Consumer<Message.Invite> accept, BiConsumer<String, String> decline) {
+    /**
+     * @param decline takes the leader's address and the cause
+     * @param isReady whether the worker has warmed up enough to accept
+     */
+    public WorkerGate(
+            Consumer<Message.Invite> accept,
+            BiConsumer<String, String> decline,
+            Predicate<GateMessage.Welcome> isReady) {
+        this.isReady = isReady;
         this.accept = accept;
         this.decline = decline;
     }
@@ -41,6 +51,7 @@ public final class WorkerGate {
     public synchronized void onWelcome(GateMessage.Welcome welcome) {
         GateMessage.Welcome before = latest;
         latest = welcome;
+        ready |= isReady.test(welcome);
         boolean isNews = before == null || !asksTheSame(before, welcome);
         cleared &= before != null && isSameWarehouse(before, welcome);
         if (welcome.mark() == null) {
@@ -55,11 +66,17 @@ public final class WorkerGate {
             lookAgain();
         }
         if (cleared) {
-            accept.accept(welcome.invite());
+            acceptIfReady(welcome);
         } else if (looking && hasPassed(SLOW_LOOK)) {
             decline.accept(welcome.invite().leader(), "the warehouse " + welcome.warehouse() + " does not answer it");
         } else if (cause != null) {
             decline.accept(welcome.invite().leader(), cause);
+        }
+    }
+
+    private void acceptIfReady(GateMessage.Welcome welcome) {
+        if (ready) {
+            accept.accept(welcome.invite());
         }
     }
 
@@ -89,7 +106,7 @@ public final class WorkerGate {
 
     /** While it is, nothing of a session may pass in either direction, and the leader gives the worker up. */
     public synchronized boolean isShut() {
-        return latest != null && !cleared;
+        return latest != null && !(cleared && ready);
     }
 
     private synchronized void looked(GateMessage.Welcome asked, Optional<String> obstacle) {
@@ -104,7 +121,7 @@ public final class WorkerGate {
         obstacle.filter(text -> !text.equals(cause)).ifPresent(text -> LOG.warn("This worker stays out: {}", text));
         cause = obstacle.orElse(null);
         if (cleared && !wasCleared) {
-            accept.accept(now.invite());
+            acceptIfReady(now);
         }
     }
 

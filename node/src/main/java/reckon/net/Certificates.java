@@ -8,6 +8,7 @@ import static reckon.net.Credentials.TOKEN;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,8 +20,11 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.IOConsumer;
+import reckon.input.Parallel;
 import reckon.peers.Pem;
 import reckon.peers.Role;
 import reckon.plan.ReckonException;
@@ -105,9 +109,14 @@ public final class Certificates {
         write(authority.file(), founded.key() + founded.certificate());
     }
 
-    private static void certifyBoth(Path folder, List<String> hosts) throws IOException, GeneralSecurityException {
-        for (Role role : Role.values()) {
-            certify(new Credentials(folder), role, hosts, folder);
+    /** Side by side, since each takes a new JVM half a second. */
+    private static void certifyBoth(Path folder, List<String> hosts) throws IOException {
+        List<Role> roles = List.of(Role.values());
+        IOConsumer<Role> certify = role -> change(folder, _ -> certify(new Credentials(folder), role, hosts, folder));
+        try {
+            Parallel.inSlices(roles, roles.size(), 1, slice -> slice.forEach(certify.asConsumer()));
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
         }
     }
 

@@ -8,7 +8,7 @@ import reckon.plan.Type;
  * The expressions that the leader computes on a sample. DuckDB can be neither stopped nor limited within one batch of
  * rows, so these are the ones whose time and memory are in proportion to their input. Others get a guess.
  */
-final class CheapExpressions {
+public final class CheapExpressions {
     /** Of those that take or give a text, a list or the like. */
     private static final Set<String> FUNCTIONS = Set.of("""
             ~~ !~~ ~~* !~~* ~~~ ^@ || like_escape not_like_escape ilike_escape not_ilike_escape
@@ -25,7 +25,7 @@ final class CheapExpressions {
 
     private CheapExpressions() {}
 
-    static boolean isCheap(Expr expr) {
+    public static boolean isCheap(Expr expr) {
         boolean isItselfCheap = takesAndGivesFixedWidths(expr)
                 || switch (expr) {
                     case Expr.Call call -> FUNCTIONS.contains(call.function());

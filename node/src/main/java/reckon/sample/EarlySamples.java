@@ -1,8 +1,5 @@
 package reckon.sample;
 
-import static java.util.stream.Collectors.toSet;
-
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,33 +17,32 @@ import reckon.sql.script.Wording;
  * Takes samples while the rest of a pipeline is still being bound. Which fields it reads is known only afterwards, so
  * this guesses that they are those that its text names. A wrong guess costs a second sample, and never changes the plan.
  */
-public final class EarlySamples implements AutoCloseable {
+public final class EarlySamples<T> implements AutoCloseable {
     /** With many more, each source's sample gets a smaller share of the bytes. */
-    private static final int MOST_SOURCES = 4;
+    private static final int MOST_SOURCES = 8;
 
-    private record Guess(SourceSpec spec, List<Source.Field> fields) {}
+    private record Guess(SourceSpec spec, List<Source.Field> fields, int files) {}
 
     private final String sql;
-    private final Function<Source, List<Path>> sample;
-    private final Map<Guess, CompletableFuture<List<Path>>> started = new ConcurrentHashMap<>();
-    private volatile int sources;
+    private final Function<Source, T> sample;
+    private final Map<Guess, CompletableFuture<T>> started = new ConcurrentHashMap<>();
+    private final Set<SourceSpec> sources = ConcurrentHashMap.newKeySet();
 
-    public EarlySamples(String sql, Function<Source, List<Path>> sample) {
+    public EarlySamples(String sql, Function<Source, T> sample) {
         this.sql = sql;
         this.sample = sample;
     }
 
-    /** For each source once, as soon as it is pinned. Returns it at once. */
+    /** For each source, as soon as it is pinned. Returns it at once. */
     public synchronized Source begin(Source source) {
-        if (++sources <= MOST_SOURCES) {
-            Set<String> words = Wording.tokens(sql).stream()
-                    .map(token -> token.replace("\"", "").toLowerCase(Locale.ROOT))
-                    .collect(toSet());
+        sources.add(source.spec());
+        if (sources.size() <= MOST_SOURCES) {
+            Set<String> words = Wording.words(sql);
             List<Source.Field> named = Lists.filter(
                     source.fields(), field -> words.contains(field.name().toLowerCase(Locale.ROOT)));
-            started.put(
-                    new Guess(source.spec(), named),
-                    Parallel.start(
+            started.computeIfAbsent(
+                    new Guess(source.spec(), named, source.files().size()),
+                    _ -> Parallel.start(
                             "sample",
                             () -> sample.apply(new Source(source.spec(), named, source.files(), source.dialect()))));
         }
@@ -54,14 +50,15 @@ public final class EarlySamples implements AutoCloseable {
     }
 
     /** @param read a source with the fields that are read */
-    public List<Path> of(Source read) {
-        CompletableFuture<List<Path>> early = started.get(new Guess(read.spec(), read.fields()));
-        return early != null && sources <= MOST_SOURCES ? Parallel.await(early) : sample.apply(read);
+    public T of(Source read) {
+        CompletableFuture<T> early =
+                started.get(new Guess(read.spec(), read.fields(), read.files().size()));
+        return early != null && sources.size() <= MOST_SOURCES ? Parallel.await(early) : sample.apply(read);
     }
 
-    /** Waits for all, so that none leaves its files behind. */
+    /** Waits for all, so that none leaves anything behind. */
     @Override
     public void close() {
-        started.values().forEach(early -> early.exceptionally(_ -> List.of()).join());
+        started.values().forEach(early -> early.handle((_, _) -> true).join());
     }
 }

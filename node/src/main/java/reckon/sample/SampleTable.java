@@ -1,100 +1,94 @@
 package reckon.sample;
 
-import static java.util.stream.Collectors.joining;
-
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.columns.Batch;
+import reckon.columns.Batches;
+import reckon.columns.Canonical;
+import reckon.columns.Deferred;
+import reckon.columns.Hashes;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.plan.Column;
 import reckon.plan.Expr;
-import reckon.plan.PlanningThread;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.Databases;
-import reckon.sql.Sql;
-import reckon.sql.write.SqlWriter;
 
-/** One source's sample in DuckDB, and the value of each expression on each of its rows, in their order. */
-final class SampleTable {
-    private static final Logger LOG = LoggerFactory.getLogger(SampleTable.class);
-
+/** One source's sample, and what each expression has given on its rows. */
+public final class SampleTable {
     /** A sample from one place counts as this many, so that a frequent key is still seen several times. */
     private static final int STRETCHES = 4;
 
     private static final Set<Type.Kind> COUNTABLE =
-            Set.of(Type.Kind.TINYINT, Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT);
+            Set.of(Type.Kind.TINYINT, Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.DATE);
 
     /** @param span how many values lie between the least and the greatest, or infinity */
     record Hashed(long[] hashes, double span) {}
 
-    private interface Reader<T> {
-        T read(ResultSet result) throws SQLException;
-    }
+    private final SampledRows rows;
+    private final boolean isWhole;
 
-    private final Connection database;
-    private final String table;
+    /** For each row, where it was sampled. */
+    private final int[] places;
+
+    private final OrderedFields ordered;
+    private final Map<Expr, Optional<Expr>> overFields = new HashMap<>();
     private final Map<Expr, Optional<BitSet>> verdicts = new HashMap<>();
-    private final Map<Expr, Optional<Hashed>> values = new HashMap<>();
+    private final Map<Expr, Optional<Hashed>> hashes = new HashMap<>();
     private final Map<String, Double> textBytes = new HashMap<>();
-    /** One character a row, which names the file that it was sampled from. */
-    private String places = "";
 
-    private SampleTable(Connection database, String table) {
-        this.database = database;
-        this.table = table;
-    }
-
-    static SampleTable load(Connection database, String name, Source source, List<Path> files) throws SQLException {
-        SampleTable sample = new SampleTable(database, name);
-        if (files.isEmpty()) {
-            return sample;
+    /** @param bounds for each stretch, those that its file's footer gives */
+    SampleTable(
+            Source source, List<Batch> stretches, List<SortedMap<String, List<Long>>> bounds, SampleTables database) {
+        List<Column> fields = source.columns();
+        Batch all = Deferred.make(Batches.collect(
+                Batches.stream(Lists.filter(stretches, stretch -> stretch.rows() > 0)),
+                Lists.map(fields, Column::type)));
+        rows = new SampledRows(fields, all, database);
+        isWhole = all.rows() >= source.rows();
+        places = new int[all.rows()];
+        for (int place = 0, start = 0;
+                place < stretches.size();
+                start += stretches.get(place++).rows()) {
+            Arrays.fill(places, start, start + stretches.get(place).rows(), place);
         }
-        String parts = IntStream.range(0, files.size())
-                .mapToObj(i -> "SELECT " + i + " AS \"reckon place\", * FROM read_parquet("
-                        + Sql.literal(files.get(i).toString()) + ")")
-                .collect(joining(" UNION ALL "));
-        Databases.execute(database, "CREATE TEMP TABLE " + name + " AS " + parts);
-        List<String> texts = source.fields().stream()
-                .filter(field -> field.type().equals(Type.VARCHAR))
-                .map(Source.Field::name)
-                .toList();
-        String lengths = texts.stream()
-                .map(text -> ", avg(coalesce(strlen(" + Sql.identifier(text) + "), 0))")
-                .collect(joining());
-        sample.places = sample.<String>query(
-                        "coalesce(string_agg(chr(65 + \"reckon place\"), ''), '')" + lengths, "*", row -> {
-                            row.next();
-                            // A sample without rows has no mean, and the driver would give NaN for it.
-                            for (int i = 0;
-                                    i < texts.size() && !row.getString(1).isEmpty();
-                                    i++) {
-                                sample.textBytes.put(texts.get(i), row.getDouble(i + 2));
-                            }
-                            return row.getString(1);
-                        })
-                .orElse("");
-        return sample;
+        ordered =
+                new OrderedFields(this, rows, stretches, bounds, source.files().size() <= bounds.size());
+        for (Column field : fields) {
+            if (field.type().equals(Type.VARCHAR) && all.rows() > 0) {
+                int[] offsets =
+                        Vectors.plain(all.vector(field.id()), all.rows()).offsets();
+                textBytes.put(field.name(), (double) (offsets[all.rows()] - offsets[0]) / all.rows());
+            }
+        }
     }
 
     int rows() {
-        return places.length();
+        return places.length;
+    }
+
+    /** Whether it has all rows of its source. */
+    boolean isWhole() {
+        return isWhole;
+    }
+
+    OrderedFields ordered() {
+        return ordered;
     }
 
     /** Whether a key may be in both rows just because its rows were written together. */
     boolean areNear(int row, int laterRow) {
-        return places.charAt(row) == places.charAt(laterRow) && laterRow - row < rows() / STRETCHES;
+        return places[row] == places[laterRow] && laterRow - row < rows() / STRETCHES;
     }
 
     OptionalDouble textBytes(String field) {
@@ -104,77 +98,75 @@ final class SampleTable {
 
     /** Empty if the sample has no rows, or the predicate raises on it or is not cheap. */
     Optional<BitSet> passing(Expr predicate) {
-        BitSet rows = new BitSet();
-        rows.set(0, rows());
+        BitSet passed = new BitSet();
+        passed.set(0, rows());
         for (Expr term : predicate.conjuncts()) {
-            Optional<BitSet> verdict = verdicts.computeIfAbsent(term, this::test);
+            Optional<BitSet> verdict = overFields(term).flatMap(test -> verdicts.computeIfAbsent(test, rows::passing));
             if (verdict.isEmpty()) {
                 return verdict;
             }
-            rows.and(verdict.get());
+            passed.and(verdict.get());
         }
-        return rows() == 0 ? Optional.empty() : Optional.of(rows);
+        return rows() == 0 ? Optional.empty() : Optional.of(passed);
+    }
+
+    /** The share of the source's rows that pass, which is never 0. */
+    OptionalDouble selectivity(Expr predicate) {
+        return passing(predicate).stream()
+                .mapToDouble(passed -> passed.isEmpty()
+                        ? Math.max(0.5 / rows(), ordered.selectivity(predicate).orElse(0))
+                        : (double) passed.cardinality() / rows())
+                .findFirst();
     }
 
     Optional<Hashed> hashed(Expr value) {
-        return values.computeIfAbsent(
-                value,
-                _ -> evaluate("CAST(hash(value) >> 1 AS BIGINT), " + ordinal(value.type()), value, this::readHashes));
+        return overFields(value)
+                .flatMap(own ->
+                        hashes.computeIfAbsent(own, _ -> rows.valuesOf(own).map(values -> hash(own.type(), values))));
     }
 
-    /** The value's place among those of its type, where they can be counted. */
-    private static String ordinal(Type type) {
-        if (type.kind() == Type.Kind.DATE) {
-            return "julian(value)";
-        }
-        return COUNTABLE.contains(type.kind()) ? "CAST(value AS DOUBLE)" : "CAST(NULL AS DOUBLE)";
-    }
-
-    private Hashed readHashes(ResultSet result) throws SQLException {
-        long[] hashes = new long[rows()];
-        DoubleSummaryStatistics ordinals = new DoubleSummaryStatistics();
-        for (int row = 0; result.next(); row++) {
-            hashes[row] = result.getLong(1);
-            double ordinal = result.getDouble(2);
-            if (!result.wasNull()) {
-                ordinals.accept(ordinal);
-            }
-        }
+    private Hashed hash(Type type, Vector values) {
+        LongSummaryStatistics range =
+                COUNTABLE.contains(type.kind()) ? OrderedFields.rangeOf(values, rows()) : new LongSummaryStatistics();
         return new Hashed(
-                hashes,
-                ordinals.getCount() == 0 ? Double.POSITIVE_INFINITY : ordinals.getMax() - ordinals.getMin() + 1);
+                Hashes.ofRows(new Batch(rows(), List.of(Canonical.of(type, values, rows())))),
+                range.getCount() == 0
+                        ? Double.POSITIVE_INFINITY
+                        : (double) range.getMax() - (double) range.getMin() + 1);
     }
 
-    private Optional<BitSet> test(Expr term) {
-        return evaluate("value", term, result -> {
-            BitSet rows = new BitSet();
-            for (int row = 0; result.next(); row++) {
-                rows.set(row, result.getBoolean(1));
-            }
-            return rows;
-        });
+    List<Expr> commonValues(Expr value, Expr predicate, double share) {
+        BitSet passed = passing(predicate).orElseGet(BitSet::new);
+        Map<String, Integer> counts = new TreeMap<>();
+        valuesOf(new Expr.Cast(value, Type.VARCHAR, false))
+                .ifPresent(texts -> passed.stream()
+                        .filter(row -> !texts.isNull(row))
+                        .forEach(row -> counts.merge(Vectors.text(texts, row), 1, Integer::sum)));
+        return counts.entrySet().stream()
+                .filter(count -> count.getValue() >= share * passed.cardinality())
+                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+                .<Expr>map(count -> new Expr.Literal(value.type(), count.getKey()))
+                .toList();
     }
 
-    /** The database has one thread, so every query gives the rows in one order. */
-    private <T> Optional<T> evaluate(String results, Expr value, Reader<T> reader) {
-        PlanningThread.checkpoint();
-        if (rows() == 0 || !CheapExpressions.isCheap(value)) {
-            return Optional.empty();
-        }
-        Expr overFields = value.substitute(
-                column -> new Expr.Template(List.of(Sql.identifier(column.name())), List.of(), column.type()));
-        return query(results, SqlWriter.expression(overFields, 0) + " AS value", reader);
+    OptionalDouble mean(Expr value, Expr predicate) {
+        BitSet passed = passing(predicate).orElseGet(BitSet::new);
+        return valuesOf(new Expr.Cast(value, Type.DOUBLE, false)).stream()
+                .map(numbers -> ((Vector.Longs) numbers).values())
+                .flatMapToDouble(bits ->
+                        passed.stream()
+                                .mapToDouble(row -> Math.max(0, Double.longBitsToDouble(bits[row])))
+                                .average()
+                                .stream())
+                .filter(Double::isFinite)
+                .findFirst();
     }
 
-    private <T> Optional<T> query(String results, String columns, Reader<T> reader) {
-        try (Statement statement = database.createStatement();
-                ResultSet result = statement.executeQuery(
-                        "SELECT " + results + " FROM (SELECT " + columns + " FROM " + table + ")")) {
-            return Optional.of(reader.read(result));
-        } catch (SQLException e) {
-            // The run may never show this row to the expression. If it does, it fails with its own message.
-            LOG.debug("The sample cannot answer {}", columns, e);
-            return Optional.empty();
-        }
+    Optional<Vector> valuesOf(Expr value) {
+        return overFields(value).flatMap(rows::valuesOf);
+    }
+
+    Optional<Expr> overFields(Expr value) {
+        return overFields.computeIfAbsent(value, rows::overFields);
     }
 }

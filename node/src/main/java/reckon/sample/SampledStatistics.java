@@ -1,8 +1,5 @@
 package reckon.sample;
 
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -11,75 +8,64 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Function;
 import reckon.input.Parallel;
+import reckon.input.site.InputSite;
 import reckon.plan.Expr;
-import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.planner.Statistics;
-import reckon.sql.Databases;
-import reckon.sql.IdleDatabases;
 
 /**
- * Statistics from a fixed sample of each source, so the same input always gets the same plan. DuckDB evaluates each
- * expression once, and the many combinations that the planner asks about are counted here. Used by one thread.
+ * Statistics from a fixed sample of each source, so the same input always gets the same plan. Each expression is
+ * evaluated once, and the many combinations that the planner asks about are counted here. Used by one thread.
  */
 public final class SampledStatistics implements Statistics, AutoCloseable {
-    private record KeyQuestion(int source, List<Expr> keys, Expr predicate) {}
+    private record KeyQuestion(int source, List<SampleTable.Hashed> columns, BitSet rows) {}
 
-    private static final int SOURCES_AT_ONCE = 4;
-    private static final IdleDatabases IDLE = new IdleDatabases();
+    private static final int SOURCES_AT_ONCE = 8;
 
-    private final IdleDatabases.Loan database;
     private final List<SampleTable> tables;
-    private final Map<KeyQuestion, Optional<KeySample>> answers = new HashMap<>();
+    private final Runnable release;
+    private final Map<KeyQuestion, KeySample> answers = new HashMap<>();
 
-    private SampledStatistics(IdleDatabases.Loan database, List<SampleTable> tables) {
-        this.database = database;
-        this.tables = tables;
+    private SampledStatistics(List<Source> sources, Function<Source, SampleTable> sample, Runnable release) {
+        this.tables = Parallel.map(sources, SOURCES_AT_ONCE, sample);
+        this.release = release;
     }
 
-    /** @param sample gives local Parquet files with a source's fields, one for each place that it was sampled at */
-    public static SampledStatistics open(List<Source> sources, Function<Source, List<Path>> sample) {
-        List<List<Path>> files = Parallel.map(sources, SOURCES_AT_ONCE, sample);
-        List<Path> folders = files.stream()
-                .flatMap(List::stream)
-                .map(Path::getParent)
-                .distinct()
-                .toList();
+    /** The tables stay the caller's to close. */
+    public static SampledStatistics of(List<Source> sources, Function<Source, SampleTable> sample) {
+        return new SampledStatistics(sources, sample, () -> {});
+    }
+
+    /** @param sample as for {@link SampleTables} */
+    public static SampledStatistics open(List<Source> sources, Function<Source, List<InputSite.Sample>> sample) {
+        SampleTables tables = new SampleTables(sample);
         try {
-            IdleDatabases.Loan database = IDLE.borrow(Databases.Settings.reading(folders));
-            try {
-                List<SampleTable> tables = new ArrayList<>();
-                for (int i = 0; i < sources.size(); i++) {
-                    tables.add(SampleTable.load(database.connection(), "sample_" + i, sources.get(i), files.get(i)));
-                }
-                return new SampledStatistics(database, tables);
-            } catch (SQLException e) {
-                database.close();
-                throw e;
-            }
-        } catch (SQLException e) {
-            throw failure(e);
+            return new SampledStatistics(sources, tables::of, tables::close);
+        } catch (RuntimeException e) {
+            tables.close();
+            throw e;
         }
     }
 
     @Override
     public OptionalDouble selectivity(int source, Expr predicate) {
-        SampleTable table = tables.get(source);
-        return table.passing(predicate).stream()
-                .mapToDouble(rows -> Math.max(0.5, rows.cardinality()) / table.rows())
-                .findFirst();
+        return tables.get(source).selectivity(predicate);
     }
 
     @Override
     public Optional<KeySample> keys(int source, List<Expr> keys, Expr predicate) {
-        return answers.computeIfAbsent(new KeyQuestion(source, keys, predicate), _ -> {
-            SampleTable table = tables.get(source);
-            List<SampleTable.Hashed> columns =
-                    keys.stream().flatMap(key -> table.hashed(key).stream()).toList();
-            return table.passing(predicate)
-                    .filter(_ -> columns.size() == keys.size())
-                    .map(rows -> count(table, columns, rows));
-        });
+        SampleTable table = tables.get(source);
+        List<SampleTable.Hashed> columns =
+                keys.stream().flatMap(key -> table.hashed(key).stream()).toList();
+        return table.passing(predicate)
+                .filter(_ -> columns.size() == keys.size())
+                .map(rows -> answers.computeIfAbsent(
+                        new KeyQuestion(source, columns, rows), _ -> count(table, columns, rows)));
+    }
+
+    @Override
+    public List<Expr> commonValues(int source, Expr value, Expr predicate, double share) {
+        return tables.get(source).commonValues(value, predicate, share);
     }
 
     @Override
@@ -88,51 +74,63 @@ public final class SampledStatistics implements Statistics, AutoCloseable {
     }
 
     @Override
-    public void close() {
-        try {
-            database.close();
-        } catch (SQLException e) {
-            throw failure(e);
-        }
+    public OptionalDouble mean(int source, Expr value, Expr predicate) {
+        return source < tables.size() ? tables.get(source).mean(value, predicate) : OptionalDouble.empty();
     }
 
-    private static final class Tally {
-        int rows;
-        int sightings;
-        int sightedAtRow;
+    @Override
+    public OptionalDouble matchingShare(Values rows, Values others) {
+        return new Matches(tables.get(rows.source()), tables.get(others.source())).share(rows, others);
+    }
+
+    @Override
+    public OptionalDouble clusteredSpan(int source, Expr value) {
+        return tables.get(source).ordered().clusteredSpan(value);
+    }
+
+    @Override
+    public void close() {
+        release.run();
     }
 
     private static KeySample count(SampleTable table, List<SampleTable.Hashed> columns, BitSet rows) {
-        Map<Long, Tally> tallies = HashMap.newHashMap(rows.cardinality());
-
-        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-            long key = 0;
-            for (SampleTable.Hashed column : columns) {
-                key = 31 * key + column.hashes()[row];
+        long[] keys = new long[table.rows()];
+        for (SampleTable.Hashed column : columns) {
+            long[] hashes = column.hashes();
+            for (int row = 0; row < keys.length; row++) {
+                keys[row] = 31 * keys[row] + hashes[row];
             }
-            Tally tally = tallies.computeIfAbsent(key, _ -> new Tally());
-            tally.rows++;
-            if (tally.sightings == 0 || !table.areNear(tally.sightedAtRow, row)) {
-                tally.sightings++;
-                tally.sightedAtRow = row;
+        }
+        // An open table of the keys. Each slot has the row of its key's last sighting.
+        int mask = Integer.highestOneBit(4 * rows.cardinality() + 1) - 1;
+        int[] rowsOf = new int[mask + 1];
+        int[] sightingsOf = new int[mask + 1];
+        int[] sightedAt = new int[mask + 1];
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            int slot = Long.hashCode(keys[row]) & mask;
+            while (rowsOf[slot] > 0 && keys[sightedAt[slot]] != keys[row]) {
+                slot = (slot + 1) & mask;
+            }
+            if (rowsOf[slot]++ == 0 || !table.areNear(sightedAt[slot], row)) {
+                sightingsOf[slot]++;
+                sightedAt[slot] = row;
             }
         }
         long sightings = 0;
+        long distinct = 0;
         long once = 0;
         long twice = 0;
         long hottest = 0;
-        for (Tally tally : tallies.values()) {
-            sightings += tally.sightings;
-            once += tally.sightings == 1 ? 1 : 0;
-            twice += tally.sightings == 2 ? 1 : 0;
-            hottest = Math.max(hottest, tally.rows);
+        for (int slot = 0; slot <= mask; slot++) {
+            if (rowsOf[slot] > 0) {
+                distinct++;
+                sightings += sightingsOf[slot];
+                once += sightingsOf[slot] == 1 ? 1 : 0;
+                twice += sightingsOf[slot] == 2 ? 1 : 0;
+                hottest = Math.max(hottest, rowsOf[slot]);
+            }
         }
         double span = columns.stream().mapToDouble(SampleTable.Hashed::span).reduce(1, (a, b) -> a * b);
-        return new KeySample(rows.cardinality(), sightings, tallies.size(), once, twice, hottest, span);
-    }
-
-    private static ReckonException failure(SQLException cause) {
-        return new ReckonException(
-                ReckonException.Kind.TRANSIENT, "Cannot read the sample of the input: " + cause.getMessage(), cause);
+        return new KeySample(rows.cardinality(), sightings, distinct, once, twice, hottest, span);
     }
 }

@@ -1,5 +1,6 @@
 package reckon.site;
 
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import reckon.input.catalog.PublishedFile;
 import reckon.input.site.InputSite.Sample;
 import reckon.input.site.InputSite.SampleRequest;
 import reckon.input.site.InputSite.Survey;
@@ -19,25 +23,34 @@ import reckon.input.site.Inspection;
 import reckon.input.site.RemoteSite;
 import reckon.net.Transport;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
 
 /** The leader's side of the workers' {@link SiteService}s. Safe for any thread. */
 public final class RemoteSites {
-    /** For each source. */
+    /** For each source, and anew after each sign of progress. */
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     private static final long LEAST_BYTES_A_SECOND = 20_000_000;
 
-    private record Call(String address, CompletableFuture<Optional<SiteMessage>> answer) {}
+    private record Call(String address, CompletableFuture<Optional<SiteMessage>> answer, AtomicLong heardNanos) {}
 
-    private final Transport transport;
+    private final BiConsumer<String, SiteMessage> send;
+    private final Duration patience;
+    private final LongSupplier clockNanos;
     private final String warehouse;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     /** Random, so that a late answer to this coordinator's previous process matches no call. */
     private final AtomicLong nextId = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
     public RemoteSites(Transport transport, String warehouse) {
+        this(transport::send, warehouse, TIMEOUT, System::nanoTime);
+    }
+
+    RemoteSites(BiConsumer<String, SiteMessage> send, String warehouse, Duration patience, LongSupplier clockNanos) {
+        this.send = send;
         this.warehouse = warehouse;
-        this.transport = transport;
+        this.patience = patience;
+        this.clockNanos = clockNanos;
     }
 
     public RemoteSite at(String address, Predicate<String> isAlive) {
@@ -46,14 +59,14 @@ public final class RemoteSites {
             public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {
                 return call(
                                 address,
-                                TIMEOUT.multipliedBy(requests.size()),
+                                patience.multipliedBy(requests.size()),
                                 id -> new SiteMessage.AskSurvey(id, warehouse, requests))
                         .thenApply(answer -> answer.map(surveyed -> ((SiteMessage.Surveyed) surveyed).surveys()));
             }
 
             @Override
             public CompletableFuture<Optional<Sample>> sample(SampleRequest request) {
-                return call(address, TIMEOUT, id -> new SiteMessage.AskSample(id, warehouse, request))
+                return call(address, patience, id -> new SiteMessage.AskSample(id, warehouse, request))
                         .thenApply(answer -> answer.map(sampled -> ((SiteMessage.Sampled) sampled).sample()));
             }
 
@@ -61,7 +74,7 @@ public final class RemoteSites {
             public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
                 return call(
                                 address,
-                                TIMEOUT.plusSeconds(inspection.bytesToRead() / LEAST_BYTES_A_SECOND),
+                                patience.plusSeconds(inspection.bytesToRead() / LEAST_BYTES_A_SECOND),
                                 id -> new SiteMessage.AskInspection(id, warehouse, inspection))
                         .thenApply(answer -> answer.map(inspected -> ((SiteMessage.Inspected) inspected).found()));
             }
@@ -73,9 +86,21 @@ public final class RemoteSites {
         };
     }
 
+    /** Has a worker read published files whole. The answer is empty if it stays silent. */
+    public CompletableFuture<Optional<List<OutputFile>>> sum(String address, List<PublishedFile> files) {
+        long bytes = files.stream().mapToLong(file -> file.written().bytes()).sum();
+        return call(
+                        address,
+                        TIMEOUT.multipliedBy(2).plusSeconds(bytes / LEAST_BYTES_A_SECOND),
+                        id -> new SiteMessage.AskSums(id, warehouse, files))
+                .thenApply(answer -> answer.map(summed -> ((SiteMessage.Summed) summed).files()));
+    }
+
     public void onMessage(SiteMessage answer) {
         Call call = calls.get(answer.id());
-        if (call != null) {
+        if (call != null && answer instanceof SiteMessage.Advancing) {
+            call.heardNanos().set(clockNanos.getAsLong());
+        } else if (call != null) {
             call.answer().complete(Optional.of(answer));
         }
     }
@@ -89,17 +114,36 @@ public final class RemoteSites {
     private CompletableFuture<Optional<SiteMessage>> call(
             String address, Duration timeout, LongFunction<SiteMessage> question) {
         long id = nextId.incrementAndGet();
-        Call call = new Call(address, new CompletableFuture<>());
+        Call call = new Call(address, new CompletableFuture<>(), new AtomicLong(clockNanos.getAsLong()));
         calls.put(id, call);
-        transport.send(address, question.apply(id));
-        return call.answer()
-                .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .thenApply(answer -> {
-                    calls.remove(id);
-                    if (answer.orElse(null) instanceof SiteMessage.Failed failed) {
-                        throw new ReckonException(failed.kind(), failed.cause());
-                    }
-                    return answer;
-                });
+        send.accept(address, question.apply(id));
+        endOnceSilent(call, timeout);
+        return call.answer().thenApply(answer -> {
+            calls.remove(id);
+            if (answer.orElse(null) instanceof SiteMessage.Failed failed) {
+                throw new ReckonException(
+                        failed.kind(),
+                        failed.cause(),
+                        failed.refused() ? new AccessDeniedException(failed.cause()) : null);
+            }
+            return answer;
+        });
+    }
+
+    private void endOnceSilent(Call call, Duration timeout) {
+        long leftNanos =
+                timeout.toNanos() - (clockNanos.getAsLong() - call.heardNanos().get());
+        if (leftNanos <= 0) {
+            call.answer().complete(Optional.empty());
+        } else {
+            var _ = call.answer()
+                    .copy()
+                    .completeOnTimeout(Optional.empty(), leftNanos, TimeUnit.NANOSECONDS)
+                    .thenRun(() -> {
+                        if (!call.answer().isDone()) {
+                            endOnceSilent(call, timeout);
+                        }
+                    });
+        }
     }
 }

@@ -2,9 +2,11 @@ package reckon.site;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import reckon.input.catalog.PublishedFile;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
 
 /** The calls of an {@link InputSite}, and their answers under the same id. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -18,11 +20,20 @@ public sealed interface SiteMessage {
 
     record AskInspection(long id, String warehouse, Inspection inspection) implements SiteMessage {}
 
+    /** Asks for the checksums that published files have now. */
+    record AskSums(long id, String warehouse, List<PublishedFile> files) implements SiteMessage {}
+
+    record Summed(long id, List<OutputFile> files) implements SiteMessage {}
+
     record Inspected(long id, List<Inspection.Found> found) implements SiteMessage {}
 
     record Surveyed(long id, List<InputSite.Survey> surveys) implements SiteMessage {}
 
     record Sampled(long id, InputSite.Sample sample) implements SiteMessage {}
 
-    record Failed(long id, ReckonException.Kind kind, String cause) implements SiteMessage {}
+    /** The answer will come, since more files have been read. */
+    record Advancing(long id) implements SiteMessage {}
+
+    /** @param refused whether the store has turned the worker away */
+    record Failed(long id, ReckonException.Kind kind, String cause, boolean refused) implements SiteMessage {}
 }

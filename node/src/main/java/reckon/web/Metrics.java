@@ -24,7 +24,7 @@ import reckon.api.RunStatus;
 /** The cluster's state for Prometheus. Every coordinator can be scraped; only the leader tells of the cluster. */
 public final class Metrics {
     private static final List<String> STATES =
-            List.of("queued", "running", "committed", "published", "failed", "void", "missing");
+            List.of("queued", "running", "committed", "published", "failed", "void", "missing", "tried");
     /** Each run is a set of time series, so only the latest and the unfinished have any. */
     private static final int LATEST_RUNS = 20;
 
@@ -88,8 +88,10 @@ public final class Metrics {
                 Map.Entry::getKey,
                 refusal -> Instant.parse(refusal.getValue()).getEpochSecond());
         List<RunStatus> latest = Stream.concat(
-                        status.runs().reversed().stream().limit(LATEST_RUNS),
-                        status.runs().stream().filter(run -> run.waitingFor() != null))
+                        status.runs().reversed().stream()
+                                .filter(run -> !run.trial())
+                                .limit(LATEST_RUNS),
+                        status.runs().stream().filter(run -> run.waitingFor() != null && !run.trial()))
                 .distinct()
                 .toList();
         runs(

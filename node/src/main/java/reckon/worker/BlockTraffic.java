@@ -68,11 +68,9 @@ final class BlockTraffic {
     /** Null unless they all fit in memory. It never blocks. */
     @Nullable
     List<Page> keepInMemory(PeerMessage.Blocks blocks, List<byte[]> payloads) {
-        long announced = 0;
-        for (PeerMessage.Piece piece : blocks.pieces()) {
-            announced += Math.max(0, piece.pages());
-        }
-        return announced == payloads.size() && store.reserve(payloads) ? keep(blocks, payloads, store::adopt) : null;
+        return blocks.pageCount() == payloads.size() && store.reserve(payloads)
+                ? keep(blocks, payloads, store::adopt)
+                : null;
     }
 
     /** All or, with a {@link ReckonException}, none. */
@@ -94,8 +92,13 @@ final class BlockTraffic {
             PeerMessage.Blocks blocks, List<byte[]> payloads, BiFunction<String, byte[], Page> keeper) {
         List<Page> pages = new ArrayList<>(payloads.size());
         try {
+            String group = "";
+            int edge = -1;
             for (PeerMessage.Piece piece : blocks.pieces()) {
-                String group = JobPorts.groupOf(blocks.run(), piece.edge());
+                if (piece.edge() != edge) {
+                    edge = piece.edge();
+                    group = JobPorts.groupOf(blocks.run(), edge);
+                }
                 for (int page = 0; page < piece.pages() && pages.size() < payloads.size(); page++) {
                     pages.add(keeper.apply(group, payloads.get(pages.size())));
                 }

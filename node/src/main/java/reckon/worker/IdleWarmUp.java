@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,9 +75,11 @@ final class IdleWarmUp {
     }
 
     private final AtomicLong workBegun = new AtomicLong();
-    private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
     private final BooleanSupplier quiet;
     private final Duration firstPause;
+    private volatile boolean tried;
+    private volatile boolean started;
     private volatile boolean closed;
 
     IdleWarmUp(BooleanSupplier quiet, Duration firstPause) {
@@ -144,10 +145,9 @@ final class IdleWarmUp {
         }
     }
 
-    /** Waits for the steps that are taken at once, but not for long. Returns whether they are over. */
-    boolean awaitStart() {
-        return started.completeOnTimeout(false, LONGEST_START.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+    /** Whether the steps that are taken at once are over, or have taken too long. A run waits only for the trials. */
+    boolean hasStarted(boolean isRunWaiting) {
+        return started || (isRunWaiting && tried) || System.nanoTime() - startNanos > LONGEST_START.toNanos();
     }
 
     void onWork() {
@@ -161,15 +161,15 @@ final class IdleWarmUp {
 
     /** @param atOnce so many steps wait for no lull, unless work comes first */
     void run(List<Step> steps, int atOnce) {
-        long startNanos = System.nanoTime();
         Deque<Step> left = new ArrayDeque<>(steps);
         BooleanSupplier hasWorked = () -> workBegun.get() != 0;
         for (Step step : steps.subList(0, atOnce)) {
+            tried = step.endsWithFirstWork();
             if (!hasWorked.getAsBoolean() && step.action().test(hasWorked)) {
                 left.remove(step);
             }
         }
-        started.complete(true);
+        started = true;
         long settled = -1;
         while (!left.isEmpty() && !closed) {
             long begun = workBegun.get();

@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -7,10 +8,14 @@ import reckon.exchange.Job;
 import reckon.plan.TaskPorts;
 
 /** A job's blocks as the kernel sees them. */
-record JobPorts(Job job, PageStore store) implements TaskPorts {
-    /** An edge's pages are freed together. */
+record JobPorts(Job job, PageStore store, Map<Integer, String> groups) implements TaskPorts {
+    JobPorts(Job job, PageStore store) {
+        this(job, store, new HashMap<>());
+    }
+
+    /** An edge's pages are freed together. Each keeps the name, and a copy for each would double what the collector visits. */
     static String groupOf(String run, int edge) {
-        return run + "/" + edge;
+        return (run + "/" + edge).intern();
     }
 
     @Override
@@ -33,13 +38,14 @@ record JobPorts(Job job, PageStore store) implements TaskPorts {
     }
 
     @Override
-    public long receivedBytes(int edge) {
-        return job.bytes(edge);
+    public void send(int edge, int partition, byte[] page, int rows) {
+        String group = groups.computeIfAbsent(edge, id -> groupOf(job.run(), id));
+        job.add(edge, partition, store.put(group, page), rows);
     }
 
     @Override
-    public void send(int edge, int partition, byte[] page, int rows) {
-        job.add(edge, partition, store.put(groupOf(job.run(), edge), page), rows);
+    public void multiplied() {
+        job.noteMultiplied();
     }
 
     @Override

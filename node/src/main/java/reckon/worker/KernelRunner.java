@@ -2,11 +2,13 @@ package reckon.worker;
 
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import reckon.input.scan.Vouchers;
 import reckon.input.store.InputRoots;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
@@ -24,20 +26,21 @@ final class KernelRunner implements TaskRunner {
     private final Map<String, InputRoots> rootsByWarehouse = new ConcurrentHashMap<>();
     private final PlayedRuns played;
     private final IdleWarmUp warmUp;
+    /** Such a worker joins only after the first seconds of its warm-up, which would take the cores from a run. */
+    private final boolean isLarge;
 
-    KernelRunner(Kernel kernel, PlayedRuns played, Consumer<BooleanSupplier> traffic, InputRoots roots) {
+    KernelRunner(
+            Kernel kernel, PlayedRuns played, Consumer<BooleanSupplier> traffic, InputRoots roots, MemorySplit memory) {
+        this.isLarge = memory.heapBytes() >= IdleWarmUp.LEAST_HEAP_FOR_TRIALS;
         this.played = played;
         this.roots = roots;
         this.kernel = kernel;
         this.warmUp = IdleWarmUp.start(kernel, played, traffic);
     }
 
-    /** A large worker joins only after the first seconds of its warm-up, which would take the cores from a run. */
-    KernelRunner started(MemorySplit memory) {
-        if (memory.heapBytes() >= IdleWarmUp.LEAST_HEAP_FOR_TRIALS) {
-            var _ = warmUp.awaitStart();
-        }
-        return this;
+    @Override
+    public boolean isReady(boolean isRunWaiting) {
+        return !isLarge || warmUp.hasStarted(isRunWaiting);
     }
 
     @Override
@@ -51,9 +54,19 @@ final class KernelRunner implements TaskRunner {
         return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
     }
 
+    @Override
+    public Optional<OwnCopies> copiesFor(Work work) {
+        return Optional.of(
+                new OwnCopies(work, new Vouchers(rootsFor(work), work.settings().input())));
+    }
+
+    private InputRoots rootsFor(Work work) {
+        return rootsByWarehouse.computeIfAbsent(work.settings().warehouse(), roots::withoutStagingOf);
+    }
+
     /** The coordinator's roots and links are not this machine's, nor are these another worker's. */
     private void checkInput(Work work, Stage stage, int task) {
-        InputRoots open = rootsByWarehouse.computeIfAbsent(work.settings().warehouse(), roots::withoutStagingOf);
+        InputRoots open = rootsFor(work);
         stage.source().stream()
                 .mapToObj(work.plan().sources()::get)
                 .filter(source -> !source.spec().published())

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,10 @@ final class PageStore {
         // Guarded by the store's lock. A page is in memory, on disk or freed.
         byte @Nullable [] bytes;
         SpillFiles.@Nullable Extent extent;
+        // Its neighbours in the ring of cold pages, or itself. A set would cost each of many small pages a hash and a
+        // node.
+        StoredPage older = this;
+        StoredPage newer = this;
 
         StoredPage(String group, byte[] bytes) {
             this.group = group;
@@ -55,10 +58,25 @@ final class PageStore {
         @Override
         public void cool() {
             synchronized (PageStore.this) {
-                if (bytes != null) {
-                    cold.add(this);
+                if (bytes != null && !isCold()) {
+                    older = cold.older;
+                    newer = cold;
+                    older.newer = this;
+                    cold.older = this;
                 }
             }
+        }
+
+        boolean isCold() {
+            return !equals(newer);
+        }
+
+        StoredPage leaveRing() {
+            older.newer = newer;
+            newer.older = older;
+            older = this;
+            newer = this;
+            return this;
         }
 
         @Override
@@ -75,7 +93,9 @@ final class PageStore {
 
     private final long budgetBytes;
     private final SpillFiles files;
-    private final SequencedSet<StoredPage> cold = new LinkedHashSet<>();
+    /** It stands between the newest cold page and the oldest. */
+    private final StoredPage cold = new StoredPage("", new byte[0]);
+
     private long heldBytes;
 
     PageStore(long budgetBytes, SpillFiles files) {
@@ -138,7 +158,7 @@ final class PageStore {
         if (heldBytes <= budgetBytes || newcomer.bytes == null) {
             return null;
         }
-        return cold.isEmpty() ? newcomer : cold.removeFirst();
+        return cold.isCold() ? cold.newer.leaveRing() : newcomer;
     }
 
     private void spill(StoredPage page) throws IOException {
@@ -164,7 +184,7 @@ final class PageStore {
         if (page.bytes != null) {
             page.bytes = null;
             heldBytes -= page.size + OVERHEAD_BYTES;
-            cold.remove(page);
+            page.leaveRing();
         }
     }
 

@@ -1,6 +1,7 @@
 package reckon.worker;
 
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Fold;
@@ -12,10 +13,20 @@ import reckon.task.Computed;
 interface TaskRunner extends AutoCloseable {
     Computed run(Work work, int stage, int task, String attempt, TaskPorts ports);
 
+    /** Empty if it reads no files. */
+    default Optional<OwnCopies> copiesFor(Work work) {
+        return Optional.empty();
+    }
+
     /** As {@link reckon.task.Kernel#fold}. */
     default Fold.Outcome fold(
             Fold fold, Fold.@Nullable State state, IntFunction<Iterator<byte[]>> pages, boolean last) {
         return new Fold.Outcome.Lost();
+    }
+
+    /** Whether it has warmed up enough for its worker to join. */
+    default boolean isReady(boolean isRunWaiting) {
+        return true;
     }
 
     /** Drops what is cached for a run. */

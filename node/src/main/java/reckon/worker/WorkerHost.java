@@ -18,6 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,6 @@ import reckon.plan.Fold;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
-import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
@@ -64,12 +64,17 @@ final class WorkerHost implements WorkerEffects, Receiver {
     /** A run is published by then, so that a warehouse on the same disk does not wait for the probe. */
     private static final int MEASURE_AFTER_MILLIS = 500;
 
+    /** Less hardly loads a store, so it does not wait for the end of a large upload. */
+    private static final long SMALL_UPLOAD_BYTES = 2 << 20;
+
     private final ScheduledExecutorService coreThread;
     private final ScheduledExecutorService measuring = threads("measuring", 1);
     private final ExecutorService sender = threads("sender", 1);
     private final ExecutorService chores = threads("chores", 2);
+    private final ExecutorService examiner;
     private final ExecutorService taskThreads;
-    private final ExecutorService uploads;
+    private final ThreadPoolExecutor uploads;
+    private final ExecutorService smallUploads = threads("small-upload", 1);
     private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -87,6 +92,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
     /** Only the core's thread uses these. */
     private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
 
+    private final Map<String, Map<Integer, CompletableFuture<List<Fold>>>> folds = new HashMap<>();
+
     private volatile boolean idle = true;
     private boolean stopped;
 
@@ -95,6 +102,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         this.handler = messaging.handler();
         this.runner = runner;
         taskThreads = threads("task", settings.slots());
+        examiner = threads("copies", settings.slots());
         foldThreads = threads("fold", settings.slots());
         // A store that gets all files at once stalls on some, and ends later.
         uploads = threads("upload", settings.slots());
@@ -115,6 +123,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 transport.address(),
                 settings.slots(),
                 Runtime.getRuntime().availableProcessors(),
+                Processors.allowed(),
                 settings.memoryBytes(),
                 ProcessHandle.current().pid(),
                 settings.dir().toAbsolutePath().toString(),
@@ -122,7 +131,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         core = new WorkerCore(info, settings.coordinators(), nowMillis(), this);
         gate = new WorkerGate(
                 invite -> onCore(now -> core.receive(invite, List.of(), now)),
-                (leader, cause) -> transport.send(leader, new GateMessage.KeptOut(info, cause)));
+                (leader, cause) -> transport.send(leader, new GateMessage.KeptOut(info, cause)),
+                welcome -> runner.isReady(welcome.hasWork()));
         // Before the first heartbeat: building codecs later would stall the thread that makes them.
         Json.prepare(GateMessage.class);
         chores.execute(Work::prepare);
@@ -273,7 +283,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
             Computed computed;
             executing.put(job, Thread.currentThread());
             try {
-                computed = runner.run(work.join(), job.stage(), job.task(), attempt, new JobPorts(job, store));
+                Function<Work, Computed> task =
+                        known -> runner.run(known, job.stage(), job.task(), attempt, new JobPorts(job, store));
+                computed = job.voucher()
+                        .map(voucher ->
+                                runner.copiesFor(work.join()).orElseThrow().run(job.stage(), job.task(), voucher, task))
+                        .orElseGet(() -> task.apply(work.join()));
             } finally {
                 executing.remove(job);
             }
@@ -282,26 +297,40 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 onCore(now -> core.finished(job, computed.report(), millis, now));
             } else {
                 onCore(now -> core.computed(job, computed.report(), millis, now));
-                uploads.execute(() -> attempt(job, () -> store(job, computed, millis)));
+                boolean passes =
+                        uploads.getActiveCount() == uploads.getCorePoolSize() && computed.bytes() < SMALL_UPLOAD_BYTES;
+                (passes ? smallUploads : uploads).execute(() -> attempt(job, () -> store(job, computed, millis)));
             }
         }));
     }
 
     @Override
+    public void examine(Order.AboutCopies question) {
+        var _ = Objects.requireNonNull(works.get(question.run()))
+                .thenApplyAsync(work -> runner.copiesFor(work).map(own -> own.answer(question)), examiner)
+                .thenAccept(answer -> answer.ifPresent(report -> onCore(now -> core.examined(report, now))));
+    }
+
+    @Override
     public void fold(FoldStep step) {
         CompletableFuture<Work> work = Objects.requireNonNull(works.get(step.run()));
-        var _ = work.thenAcceptAsync(known -> fold(known.plan(), step), foldThreads)
+        var _ = folds.computeIfAbsent(step.run(), _ -> new HashMap<>())
+                .computeIfAbsent(
+                        step.stage(),
+                        stage -> work.thenApplyAsync(
+                                known -> Fold.of(known.plan().stages().get(stage)), foldThreads))
+                .thenAcceptAsync(known -> fold(known.get(step.fold()), step), foldThreads)
                 .exceptionally(_ -> {
                     onCore(now -> core.folded(step, new Fold.Outcome.Lost(), 0, now));
                     return null;
                 });
     }
 
-    private void fold(StagePlan plan, FoldStep step) {
+    private void fold(Fold fold, FoldStep step) {
         ThreadMXBean clock = ManagementFactory.getThreadMXBean();
         long begunNanos = clock.getCurrentThreadCpuTime();
         Fold.Outcome outcome = runner.fold(
-                Fold.of(plan.stages().get(step.stage())).get(step.fold()),
+                fold,
                 step.state(),
                 edge -> step.pages(edge).stream().map(store::read).iterator(),
                 step.isLast());
@@ -375,6 +404,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void end(String run) {
         CompletableFuture<Work> work = works.remove(run);
+        folds.remove(run);
         gauges.forget(run);
         if (work != null) {
             var forgotten =
@@ -428,10 +458,6 @@ final class WorkerHost implements WorkerEffects, Receiver {
         return store.isShortOfRoom();
     }
 
-    String address() {
-        return transport.address();
-    }
-
     CompletableFuture<Throwable> failure() {
         return failure;
     }
@@ -444,10 +470,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
         });
         measuring.shutdownNow();
         transport.close();
-        List.of(sender, chores, taskThreads, foldThreads, uploads).forEach(ExecutorService::shutdown);
+        List.of(sender, chores, examiner, taskThreads, foldThreads, uploads, smallUploads)
+                .forEach(ExecutorService::shutdown);
         try {
             return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
-                    && uploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);
+                    && uploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
+                    && smallUploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;

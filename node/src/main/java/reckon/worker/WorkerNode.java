@@ -72,11 +72,11 @@ public final class WorkerNode implements AutoCloseable {
                 new Messaging(credentials, otherFamilies, handler),
                 memoryOf(settings).keptBlockBytes(),
                 folder -> new KernelRunner(
-                                new Kernel(folder, settings.slots(), memoryOf(settings)),
-                                new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
-                                stopped -> TrafficWarmUp.round(credentials.identity(Role.WORKER), stopped),
-                                settings.inputRoots())
-                        .started(memoryOf(settings)));
+                        new Kernel(folder, settings.slots(), memoryOf(settings)),
+                        new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
+                        stopped -> TrafficWarmUp.round(credentials.identity(Role.WORKER), stopped),
+                        settings.inputRoots(),
+                        memoryOf(settings)));
     }
 
     WorkerNode(Settings settings, Messaging messaging, long keptBlockBytes, Function<Path, TaskRunner> runners)
@@ -102,10 +102,6 @@ public final class WorkerNode implements AutoCloseable {
             throw new ReckonException(ReckonException.Kind.USAGE, "Another worker is using the folder " + dir);
         }
         return file;
-    }
-
-    public String address() {
-        return host.address();
     }
 
     /** Takes no new task, and returns within 25 s, once other workers have what runs still need. */

@@ -2,7 +2,11 @@
 
 export interface Run {
   key: string;
-  state: "queued" | "running" | "committed" | "published" | "failed" | "void" | "missing";
+  state: "queued" | "running" | "committed" | "published" | "failed" | "void" | "missing" | "tried";
+  priority: "low" | "normal" | "high";
+  yields: number;
+  trial: boolean;
+  expires?: string;
   progress: number;
   waiting_for: string | null;
   error?: string;
@@ -10,8 +14,11 @@ export interface Run {
   submitted: string;
   deadline?: string;
   expected_finish?: string;
+  run_id: string;
+  replaces?: string;
   replaced_by?: string;
   unprotected?: string[];
+  warnings?: string[];
   retired: boolean;
   seconds: number;
   rounds: number;
@@ -23,6 +30,52 @@ export interface Run {
   task_seconds: number;
   redone_seconds: number;
   speculative_seconds: number;
+}
+
+/** The answer, or the text of its failure, or nothing if there is no such thing. */
+export type Fetched<T> = T | string | undefined;
+
+export interface RunRecord extends Run {
+  submitted_by?: string;
+  release?: string;
+  file?: string;
+  sql?: string;
+  time_zone?: string;
+  overrides?: string[];
+  variables?: Record<string, string>;
+  tables?: Record<string, number>;
+  series: Record<string, { first: number; last: number }>;
+  covers?: string[];
+  input?: string;
+  mounts?: Record<string, string>;
+  inputs?: { path: string; size: number; version: string }[];
+  not_recorded: string[];
+}
+
+export interface Comparison {
+  before: string;
+  after: string;
+  equal: boolean;
+  notice?: string;
+  output: string;
+  tables: {
+    table: string;
+    rows_before?: number;
+    rows_after?: number;
+    removed: number;
+    added: number;
+    columns: string[];
+    left_out: string[];
+    changed_columns: { column: string; before?: string; after?: string }[];
+    rows: { difference: number; values: (string | null)[] }[];
+  }[];
+}
+
+export interface Token {
+  name: string;
+  role: string;
+  created: string;
+  revoked: boolean;
 }
 
 export interface Worker {
@@ -76,8 +129,16 @@ export interface Stage {
 
 export type AttemptState = "waiting" | "running" | "finished" | "redone" | "overtaken" | "failed" | "lost";
 
+export interface Analysis {
+  decisions: { revised: boolean; cause: string; outcome: string }[];
+  operators: { most_rows: number; rows?: number | null }[];
+  stages: { estimated_task_seconds: number; spilled_bytes: number }[];
+  edges: (Edge & { partitions: number; estimated_rows: number; rows: number })[];
+}
+
 export interface Detail {
   plan: Plan;
+  analysis?: Analysis | null;
   now_millis: number;
   stages: Stage[];
   attempts: [

@@ -53,3 +53,16 @@ export function table(rows, columns) {
   const more = rows.length > LONGEST_TABLE ? faint(`The first ${LONGEST_TABLE} of ${rows.length}.`) : "";
   return html("div", {}, html("table", {}, head, ...body), more);
 }
+
+/** @type {(key: string) => HTMLElement} */
+export const runLink = (key) => html("a", { href: `#run/${encodeURIComponent(key)}` }, key);
+
+/** Those without a value are left out. @param {Record<string, Content | undefined>} byName */
+export const facts = (byName) =>
+  html(
+    "dl",
+    {},
+    ...Object.entries(byName).map(([name, value]) =>
+      value ? html("div", {}, html("dt", {}, name), html("dd", {}, value)) : "",
+    ),
+  );

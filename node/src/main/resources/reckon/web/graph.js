@@ -2,7 +2,7 @@
 
 /** @import { Detail, Edge, Stage } from "./api" */
 import { faint, section, svg } from "./dom.js";
-import { bytes } from "./format.js";
+import { bytes, count, some } from "./format.js";
 
 const WIDTH = 142;
 const HEIGHT = 50;
@@ -41,7 +41,7 @@ function line(edge, from, to) {
 function box(planned, stage, at) {
   const name = planned.name.length > LETTERS ? `${planned.name.slice(0, LETTERS - 1)}…` : planned.name;
   const tasks = stage
-    ? `${stage.finished} of ${stage.tasks} tasks${stage.redoing ? `, ${stage.redoing} lost` : ""}`
+    ? `${count(stage.finished)} of ${some(stage.tasks, "task")}${stage.redoing ? `, ${stage.redoing} lost` : ""}`
     : "";
   return svg(
     "g",

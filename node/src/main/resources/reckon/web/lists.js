@@ -1,8 +1,9 @@
 // The lists of runs, workers and series.
 
 /** @import { Run, Status } from "./api" */
-import { badge, html, section, table } from "./dom.js";
+import { badge, html, runLink, section, table } from "./dom.js";
 import { byName, bytes, count, seconds, time } from "./format.js";
+import { cause } from "./team.js";
 
 /** When a run is expected to end, against its deadline. @param {Run} run */
 export function outlook(run) {
@@ -21,6 +22,18 @@ export const afterlife = (run) =>
   ]
     .filter(Boolean)
     .join(". ");
+
+/** @param {Run} run */
+export const isComparison = (run) => run.trial && run.key.startsWith("diff-");
+
+/** What sets a run apart from an ordinary one. @param {Run} run */
+export const terms = (run) =>
+  [
+    isComparison(run) ? "Comparison" : run.trial && "Trial: its numbers are not real",
+    run.priority !== "normal" && `${run.priority} priority`,
+  ]
+    .filter(Boolean)
+    .join(", ");
 
 /** @type {(status: Status, shown: (text: string) => boolean) => HTMLElement | string} */
 function refusals(status, shown) {
@@ -44,14 +57,15 @@ export const lists = {
       {},
       section(
         "Runs",
-        table(status.runs.filter((run) => shown(`${run.key} ${run.state}`)).reverse(), {
-          Key: (run) => html("a", { href: `#run/${encodeURIComponent(run.key)}` }, run.key),
+        table(status.runs.filter((run) => shown(`${run.key} ${run.state} ${terms(run)}`)).reverse(), {
+          Key: (run) => runLink(run.key),
           State: (run) => badge(run.state),
+          Kind: terms,
           Progress: (run) => html("progress", { value: run.progress }),
           Submitted: (run) => time(run.submitted),
           Time: (run) => seconds(run.seconds),
           "Expected finish": outlook,
-          "Waiting for, or cause": (run) => run.error ?? run.waiting_for ?? afterlife(run),
+          "Waiting for, or cause": (run) => cause(run) ?? run.waiting_for ?? afterlife(run),
         }),
       ),
       refusals(status, shown),

@@ -1,18 +1,22 @@
 // One run: where it stands, what went wrong, and its timeline and plan.
 
 /** @import { Detail, Run } from "./api" */
-import { badge, faint, html, section, table } from "./dom.js";
-import { bytes, count, millis, seconds, some } from "./format.js";
+import { badge, facts, faint, html, section, table } from "./dom.js";
+import { bytes, count, millis, seconds, some, time } from "./format.js";
 import { graph } from "./graph.js";
-import { afterlife, outlook } from "./lists.js";
+import { afterlife, outlook, terms } from "./lists.js";
+import { cause, checks, warning } from "./team.js";
 import { timeline } from "./timeline.js";
 
 const MOST_INCIDENTS = 8;
 
 /** @param {Run} run */
 function summary(run) {
-  const facts = {
+  const figures = {
+    Kind: terms(run),
     Time: seconds(run.seconds),
+    Expires: run.expires ? time(run.expires) : "",
+    "Gave way": run.yields ? some(run.yields, "time") : "",
     "Expected finish": outlook(run),
     Input: `${some(run.input_rows, "row")}, ${some(run.input_files, "file")}`,
     Tasks: `${count(run.tasks)} in ${some(run.attempts, "attempt")}`,
@@ -22,18 +26,13 @@ function summary(run) {
     Shuffled: bytes(run.shuffled_bytes),
     Rounds: count(run.rounds),
   };
-  const standing =
-    run.error ?? (afterlife(run) || (run.output ? `Published at ${run.output}` : `Waiting for ${run.waiting_for}`));
+  const place = `${run.trial ? "Tried, with numbers that are not real," : "Published"} at ${run.output}`;
+  const standing = cause(run) ?? (afterlife(run) || (run.output ? place : `Waiting for ${run.waiting_for}`));
   return section(
     html("span", {}, `${run.key}: `, badge(run.state), " ", html("progress", { value: run.progress })),
     html("p", { class: run.error ? "failed" : "" }, standing),
-    html(
-      "dl",
-      {},
-      ...Object.entries(facts)
-        .filter(([, value]) => value)
-        .map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))),
-    ),
+    ...(run.warnings ?? []).map(warning),
+    facts(figures),
   );
 }
 
@@ -68,13 +67,39 @@ function incidents({ attempts }) {
   return lines.length ? section("What happened", html("ul", {}, ...lines.map((line) => html("li", {}, line)))) : "";
 }
 
-/** @type {(run: Run, detail: Detail | undefined, width: number) => (HTMLElement | string)[]} */
-export function runView(run, detail, width) {
+/** @param {Detail} detail */
+function decisions({ analysis }) {
+  const lines = analysis?.decisions.map(({ cause, outcome }) => html("li", {}, `${cause}. ${outcome}`)) ?? [];
+  return lines.length ? section("Decisions during the run", html("ul", {}, ...lines)) : "";
+}
+
+/** @param {Detail} detail */
+function edges({ analysis }) {
+  if (!analysis?.edges.length) return "";
+  return section(
+    "Edges",
+    table(analysis.edges, {
+      Stages: (edge) => `${edge.from} → ${edge.to.join(", ")}`,
+      Routing: (edge) => (edge.keys.length ? `${edge.routing} by ${edge.keys.join(", ")}` : edge.routing),
+      Partitions: (edge) => count(edge.partitions),
+      "Estimated rows": (edge) => count(edge.estimated_rows),
+      Rows: (edge) => count(edge.rows),
+      Sent: (edge) => bytes(edge.bytes),
+      Mode: (edge) => edge.mode,
+    }),
+  );
+}
+
+/** @type {(run: Run, detail: Detail | undefined, width: number, asked: (HTMLElement | string)[]) => (HTMLElement | string)[]} */
+export function runView(run, detail, width, asked) {
+  const head = [summary(run), checks(run), ...asked];
   if (!detail)
-    return [summary(run), faint("A leader has the timelines of running runs, and of the last 20 that ended under it.")];
+    return [...head, faint("A leader has the timelines of running runs, and of the last 20 that ended under it.")];
+  const operators = detail.plan.operators.map((line, index) => ({ ...line, ran: detail.analysis?.operators[index] }));
   return [
-    summary(run),
+    ...head,
     incidents(detail),
+    decisions(detail),
     timeline(detail, width),
     graph(detail),
     section(
@@ -87,15 +112,19 @@ export function runView(run, detail, width) {
         From: (stage) => millis(stage.start_millis),
         To: (stage) => millis(stage.end_millis),
         Work: (stage) => seconds(stage.task_seconds),
+        Spilled: (stage) => bytes(detail.analysis?.stages[stage.id]?.spilled_bytes ?? 0),
       }),
     ),
+    edges(detail),
     section(
       "Operators",
-      table(detail.plan.operators, {
+      table(operators, {
         Step: (operator) => operator.step,
         Operator: (operator) => operator.operator,
         Class: (operator) => operator.class,
         "Estimated rows": (operator) => count(operator.rows),
+        "Up to": ({ ran }) => (ran ? count(ran.most_rows) : ""),
+        Rows: ({ ran }) => (typeof ran?.rows === "number" ? count(ran.rows) : ""),
         How: (operator) => operator.how,
       }),
     ),

@@ -2,7 +2,7 @@
 
 /** @import { Detail } from "./api" */
 import { html, section } from "./dom.js";
-import { byName, millis } from "./format.js";
+import { byName, millis, some } from "./format.js";
 
 /** @typedef {{attempt: Detail["attempts"][0], kind: keyof typeof KINDS, start: number, end: number, lane: number}} Bar */
 
@@ -108,7 +108,7 @@ export function timeline(detail, width) {
   const canvas = html("canvas", {
     width: width * devicePixelRatio,
     height: (height + AXIS_HEIGHT) * devicePixelRatio,
-    "aria-label": `${new Set(bars.map((bar) => bar.attempt)).size} attempts on ${rows.length} workers`,
+    "aria-label": `${some(new Set(bars.map((bar) => bar.attempt)).size, "attempt")} on ${some(rows.length, "worker")}`,
   });
   const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
   pen.scale(devicePixelRatio, devicePixelRatio);

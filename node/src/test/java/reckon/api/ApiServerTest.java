@@ -22,9 +22,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.plan.ReckonException;
 
 class ApiServerTest {
     private record Answer(int status, String body) {}
@@ -46,6 +48,9 @@ class ApiServerTest {
                 List.of(
                         Route.post("/runs", request -> Optional.of(request.bodyAs(PipelineRequest.class))),
                         Route.get("/names/*", request -> Optional.of(request.argument())),
+                        Route.get("/open", _ -> Optional.of("ready")).openTo(null),
+                        Route.slowGet("/fails/*", ApiServerTest::fail),
+                        Route.post("/fails/*", ApiServerTest::fail),
                         Route.get("/slow", _ -> slow()),
                         Route.post("/slow", _ -> slow())));
     }
@@ -98,6 +103,28 @@ class ApiServerTest {
     }
 
     @Test
+    void anOptionInTheAddressIsNotPassedOver() throws IOException {
+        Answer answer =
+                call("/runs?wait=60&dry_run=true", submission("\"key\":\"k\"").getBytes(UTF_8));
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.body()).contains("`dry_run`");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "mounts":["a"]          | `mounts` must be an object
+            "without":"a"           | `without` must be a list
+            "dry_run":"yes"         | `dry_run` must be true or false
+            "variables":{"day":{}}  | `variables.day` must be a text
+            "expect_files":1.5      | `expect_files` must be a whole number
+            "without":[null]        | `without.0` cannot be null
+            "dryrun":true           | has no field `dryrun`
+            """)
+    void aWrongFieldIsNamed(String field, String error) throws IOException {
+        assertThat(call("/runs", submission(field).getBytes(UTF_8)).body()).contains(error);
+    }
+
+    @Test
     void nullIsNoRequest() throws IOException {
         assertThat(call("/runs", "null".getBytes(UTF_8)).status()).isEqualTo(400);
     }
@@ -137,6 +164,43 @@ class ApiServerTest {
         assertThat(call("/names/a", null).status()).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "GET, UNREACHABLE, 503, 1",
+        "GET, THROTTLED, 503, 1",
+        "GET, TRANSIENT, 503, 1",
+        "GET, DATA, 422,",
+        "POST, UNREACHABLE, 503, 1",
+        "POST, TRANSIENT, 422,"
+    })
+    void aClientIsToldToAskAgainWhileTheStoreIsAway(String method, String kind, int status, String retryAfter)
+            throws IOException {
+        HttpURLConnection link = open("/fails/" + kind);
+        link.setRequestMethod(method);
+        link.setRequestProperty("Authorization", "Bearer t");
+        assertThat(link.getResponseCode()).isEqualTo(status);
+        assertThat(link.getHeaderField("Retry-After")).isEqualTo(retryAfter);
+        link.disconnect();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/open, 200", "/names/a, 401"})
+    void aRouteThatNeedsNoTokenAnswersHead(String path, int status) throws IOException {
+        HttpURLConnection link = open(path);
+        link.setRequestMethod("HEAD");
+        assertThat(link.getResponseCode()).isEqualTo(status);
+        link.disconnect();
+    }
+
+    private static Optional<?> fail(Request request) {
+        throw new ReckonException(ReckonException.Kind.valueOf(request.argument()), "no luck");
+    }
+
+    private HttpURLConnection open(String path) throws IOException {
+        return (HttpURLConnection)
+                URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
+    }
+
     private Optional<?> slow() {
         begun.release();
         try {
@@ -152,8 +216,7 @@ class ApiServerTest {
     }
 
     private Answer call(String path, byte[] body) throws IOException {
-        var link = (HttpURLConnection)
-                URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
+        HttpURLConnection link = open(path);
         link.setRequestProperty("Authorization", "Bearer t");
         if (body != null) {
             link.setDoOutput(true);

@@ -17,7 +17,7 @@ class PendingPostsTest {
     private final Route route = Route.post("/v1/runs", _ -> Optional.of(input));
 
     private Optional<?> post(Map<String, String> query) throws Exception {
-        return posts.handle(route, new Request(List.of(), query, "{}"));
+        return posts.handle(route, new Request(List.of(), query, "{}", Caller.CLUSTER));
     }
 
     private void assertPending(Map<String, String> query) {
@@ -47,7 +47,8 @@ class PendingPostsTest {
         for (String now : List.of("first", "corrected")) {
             input = now;
             for (int ticket = 0; ticket < 300; ticket++) {
-                assertThat(atOnce.handle(route, new Request(List.of(), Map.of("ticket", "t" + ticket), "{}")))
+                assertThat(atOnce.handle(
+                                route, new Request(List.of(), Map.of("ticket", "t" + ticket), "{}", Caller.CLUSTER)))
                         .isEqualTo(Optional.of("first"));
             }
         }

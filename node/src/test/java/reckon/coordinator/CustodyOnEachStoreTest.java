@@ -7,18 +7,22 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.coordinator.checks.RunChecks;
+import reckon.coordinator.checks.WorkerReads;
 import reckon.coordinator.custody.Housekeeping;
-import reckon.coordinator.custody.SummingOldRuns;
-import reckon.coordinator.planning.PublishedView;
+import reckon.input.catalog.PublishedFile;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
+import reckon.protocol.WorkerInfo;
 import reckon.s3.FaultyProxy;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Settings;
@@ -79,7 +83,7 @@ class CustodyOnEachStoreTest {
         Shelf shelf = shelf(onS3);
         Warehouse warehouse = shelf.open();
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
-                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.custody)) {
+                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.publisher)) {
             keeper.bill("monday");
             keeper.bill("tuesday");
             Warehouse.Published last = warehouse.find("tuesday").orElseThrow();
@@ -118,15 +122,19 @@ class CustodyOnEachStoreTest {
         Shelf shelf = shelf(false);
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf)) {
             keeper.bill("monday");
-            SummingOldRuns chore = new SummingOldRuns(keeper.services);
-            keeper.majority.read(chore::due).forEach(chore::perform);
-            assertThat(keeper.majority.read(chore::due)).isEmpty();
-            PublishedView.requireWhole(keeper.services, keeper.run("monday"));
+            WorkerInfo worker = new WorkerInfo("w", "m", "w", 1, 1, 1 << 30, 0, "");
+            RunChecks checks = new RunChecks(
+                    keeper.services,
+                    new WorkerReads(
+                            () -> List.of(worker),
+                            (_, files) -> CompletableFuture.completedFuture(
+                                    Optional.of(PublishedFile.summed(keeper.services.warehouseAddress(), files)))));
+            checks.requireSound(keeper.run("monday"));
 
             shelf.write(
                     shelf.open().find("monday").orElseThrow().files().getFirst().location(), "Monday");
-            new SummingOldRuns(keeper.services).perform(keeper.run("monday"));
-            assertThatThrownBy(() -> PublishedView.requireWhole(keeper.services, keeper.run("monday")))
+            assertThatThrownBy(() -> checks.requireSound(keeper.run("monday"))).hasMessageContaining("has changed");
+            assertThatThrownBy(() -> checks.requireUnchanged(keeper.run("monday")))
                     .hasMessageContaining("has changed");
         }
     }

@@ -18,10 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import reckon.commit.Recovery;
+import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
-import reckon.coordinator.custody.Custody;
 import reckon.coordinator.custody.MissingRuns;
-import reckon.coordinator.custody.Recovery;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -38,7 +38,7 @@ import reckon.raft.Member;
 import reckon.raft.ReplicatedLedger;
 import reckon.warehouse.Warehouse;
 
-/** One term of a ledger of one member, with its {@link Custody} of a warehouse. Nothing happens unless a test asks for it. */
+/** One term of a ledger of one member, with its custody of a warehouse. Nothing happens unless a test asks for it. */
 public final class Keeper implements AutoCloseable {
     /** Processes of tests that run side by side each have a range. */
     public static final AtomicInteger NEXT_PORT = new AtomicInteger(10_000
@@ -47,8 +47,9 @@ public final class Keeper implements AutoCloseable {
 
     public final Services services;
     public final Majority majority;
-    public final MissingRuns missing = new MissingRuns();
-    public final Custody custody;
+    public final MissingRuns missing;
+    public final Publisher publisher;
+    public final BlockingCustody custody;
     public final long term;
     private final Shelf shelf;
 
@@ -91,7 +92,9 @@ public final class Keeper implements AutoCloseable {
         term = led.get(30, TimeUnit.SECONDS);
         majority = new Majority("alone", ledger);
         services = new Services(majority, null, null, shelf.open(), shelf.address(), folder, null, new Changes());
-        custody = new Custody(services, missing, term);
+        publisher = new Publisher(services, term);
+        missing = publisher.missingRuns();
+        custody = new BlockingCustody(publisher);
     }
 
     public static Keeper founding(Path folder, Path warehouse) throws Exception {
@@ -159,7 +162,7 @@ public final class Keeper implements AutoCloseable {
 
     public void retire(String key) {
         majority.require(new Command.Retire(key, true));
-        new Retiring(majority, services.warehouse(), custody).perform(run(key));
+        new Retiring(majority, services.warehouse(), publisher).perform(run(key));
     }
 
     public Run run(String key) {

@@ -1,6 +1,7 @@
 package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +22,9 @@ import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.input.catalog.Catalog;
+import reckon.input.catalog.InputFiles;
 import reckon.input.site.LocalSite;
+import reckon.input.site.SpreadSite;
 import reckon.plan.index.IndexUse;
 import reckon.planner.PlanOptions;
 import reckon.warehouse.Warehouse;
@@ -73,9 +77,21 @@ class RunDigestTest {
         PipelineRequest request = request(
                 "CREATE TABLE t AS SELECT next_number('A', row_number() OVER ()) AS n FROM read_parquet('a.parquet');",
                 Map.of());
-        // As release 0.1.0 recorded it.
-        assertThat(RunDigest.ofFirstRelease(billingOf(request)))
-                .isEqualTo("daacf032387cf2edf2a86709d740209629156f6f87131aa21843d2d0f8adc9cf");
+        try (LocalSite site = new LocalSite()) {
+            InputFiles files = new InputFiles(request.root(), site, new TreeMap<>());
+            // As release 0.1.0 recorded it.
+            assertThat(RunDigest.ofFirstRelease(billingOf(request), files))
+                    .isEqualTo("daacf032387cf2edf2a86709d740209629156f6f87131aa21843d2d0f8adc9cf");
+
+            InputFiles withoutWorkers = new InputFiles(
+                    request.root(),
+                    new SpreadSite(site, () -> {
+                        throw new IllegalStateException("a worker is needed");
+                    }),
+                    new TreeMap<>());
+            assertThatThrownBy(() -> RunDigest.ofFirstRelease(billingOf(request), withoutWorkers))
+                    .hasMessage("a worker is needed");
+        }
     }
 
     private void write(String name, int id, long writtenMillis) throws IOException {

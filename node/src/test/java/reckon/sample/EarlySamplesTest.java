@@ -36,7 +36,7 @@ class EarlySamplesTest {
     @Test
     void aFailureCountsOnlyIfTheSampleIsNeeded() {
         var failure = new ReckonException(ReckonException.Kind.DATA, "unreadable");
-        try (var samples = new EarlySamples(SQL, _ -> {
+        try (var samples = new EarlySamples<>(SQL, _ -> {
             throw failure;
         })) {
             var _ = samples.begin(source("a"));
@@ -45,7 +45,7 @@ class EarlySamplesTest {
     }
 
     private List<Path> sampleOf(String... read) {
-        try (var samples = new EarlySamples(SQL, this::take)) {
+        try (var samples = new EarlySamples<>(SQL, this::take)) {
             var _ = samples.begin(source("a", "b", "c"));
             return samples.of(source(read));
         }

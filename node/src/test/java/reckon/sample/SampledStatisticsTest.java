@@ -3,6 +3,8 @@ package reckon.sample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,7 +14,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import reckon.input.site.InputSite;
+import reckon.input.store.Scratch;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
@@ -42,19 +45,24 @@ class SampledStatisticsTest {
     private static Estimator estimator;
 
     @BeforeAll
-    static void sample(@TempDir Path folder) throws SQLException {
+    static void sample() throws SQLException, IOException {
         List<Path> files = new ArrayList<>();
-        try (Connection database = Databases.open(Databases.Settings.reading(List.of(folder)))) {
+        try (Connection database = Databases.open(Databases.Settings.reading(List.of(Scratch.FOLDER)))) {
             for (long first = ROWS / 16; first < ROWS; first += ROWS / 8) {
-                files.add(folder.resolve(first + ".parquet"));
+                files.add(Scratch.newPath(".parquet"));
                 Databases.execute(
                         database,
                         "COPY (" + STRETCH.formatted(first, first) + ") TO "
                                 + Sql.literal(files.getLast().toString()));
             }
         }
+        List<InputSite.Sample> samples = new ArrayList<>();
+        for (Path file : files) {
+            samples.add(new InputSite.Sample(InputSite.Sample.Form.PARQUET, Files.readAllBytes(file), new TreeMap<>()));
+        }
         List<Source> sources = List.of(source(ROWS), source(0));
-        statistics = SampledStatistics.open(sources, source -> source.rows() == 0 ? List.of() : files);
+        statistics = SampledStatistics.open(sources, source -> source.rows() == 0 ? List.of() : samples);
+        files.forEach(Scratch::delete);
         estimator = new Estimator(new Pipeline(sources, List.of(), 5), statistics);
     }
 

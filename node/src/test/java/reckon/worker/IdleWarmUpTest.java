@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import reckon.worker.IdleWarmUp.Step;
 
@@ -43,9 +45,19 @@ class IdleWarmUpTest {
     void theStartIsOverBeforeTheStepsThatWaitForALull() {
         var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
         warmUp.run(
-                List.of(Step.round(_ -> done.add("first")), Step.round(_ -> done.add("over: " + warmUp.awaitStart()))),
+                List.of(
+                        Step.round(_ -> done.add("first")),
+                        Step.round(_ -> done.add("over: " + warmUp.hasStarted(false)))),
                 1);
         assertThat(done).containsExactly("first", "over: true");
+    }
+
+    @Test
+    void aRunWaitsOnlyForTheTrials() {
+        var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
+        Predicate<BooleanSupplier> ask = _ -> done.add(warmUp.hasStarted(true) + " " + warmUp.hasStarted(false));
+        warmUp.run(List.of(Step.trial(ask), new Step(ask, true)), 2);
+        assertThat(done).containsExactly("false false", "true false");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package reckon.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.input.store.InputRoots;
+import reckon.plan.Rel;
 import reckon.plan.RunSettings;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Split;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
@@ -33,7 +38,7 @@ class KernelRunnerTest {
         // The warm-up needs the kernel's lock, so it cannot end before this block does.
         synchronized (kernel) {
             try (var runner = new KernelRunner(
-                    kernel, new PlayedRuns(dir.resolve("played"), memory), _ -> {}, InputRoots.anywhere())) {
+                    kernel, new PlayedRuns(dir.resolve("played"), memory), _ -> {}, InputRoots.anywhere(), memory)) {
                 assertThat(CompletableFuture.supplyAsync(
                                 () -> runner.run(work, 0, 0, "a", new NoEdges()).store()))
                         .succeedsWithin(Duration.ofSeconds(30))
@@ -42,15 +47,32 @@ class KernelRunnerTest {
         }
     }
 
+    /** Other workers may have surveyed the input. */
+    @Test
+    void aScanReadsOnlyUnderItsOwnWorkersRoots(@TempDir Path dir) {
+        var source = new Source(
+                new SourceSpec(SourceSpec.Format.PARQUET, List.of("a.parquet"), new TreeMap<>(), false),
+                List.of(),
+                List.of(new Source.PinnedFile("a.parquet", 1, "", 1, 1, List.of())),
+                new TreeMap<>());
+        var scan = new Stage.Step("scan", new Rel.Scan(0, List.of()), List.of());
+        var stage = new Stage(0, "scan", 1, List.of(List.of(new Split(0, 0, 1))), List.of(scan), 0);
+        var work = new Work(
+                new StagePlan(List.of(source), List.of(stage), List.of(), List.of(), List.of()),
+                new RunSettings("run", dir.resolve("other").toString(), "out", "UTC", new TreeMap<>(), 0));
+        var memory = MemorySplit.of(1L << 30, 1);
+        var roots = InputRoots.of(List.of(dir.resolve("own").toString()));
+        try (var runner = new KernelRunner(
+                new Kernel(dir, 1, memory), new PlayedRuns(dir.resolve("played"), memory), _ -> {}, roots, memory)) {
+            assertThatThrownBy(() -> runner.run(work, 0, 0, "a", new NoEdges()))
+                    .hasMessageContaining("is under no --input-root");
+        }
+    }
+
     private record NoEdges() implements TaskPorts {
         @Override
         public Iterator<byte[]> receive(int edge) {
             return Collections.emptyIterator();
-        }
-
-        @Override
-        public long receivedBytes(int edge) {
-            return 0;
         }
 
         @Override

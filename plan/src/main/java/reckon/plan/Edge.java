@@ -26,6 +26,16 @@ public record Edge(
         record Broadcast() implements Routing {
             /** It travels down a tree of workers, each of which passes it on to this many. */
             public static final int FAN_OUT = 8;
+
+            /** As estimated. Each worker in the tree sends it all to several others, one after another. */
+            private static final long MOST_SHARED_BYTES = 8 << 20;
+            /** A larger block is worth messages of its own. */
+            private static final long MOST_SHARED_BLOCK_BYTES = 32 << 10;
+
+            /** Whether the producers' blocks are so small that they travel together, and not each down its own tree. */
+            public static boolean sharesOneTree(double bytes, int producers) {
+                return bytes <= (double) Math.min(MOST_SHARED_BYTES, producers * MOST_SHARED_BLOCK_BYTES);
+            }
         }
 
         /** The columns that decide where a row goes. */

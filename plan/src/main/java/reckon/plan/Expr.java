@@ -115,6 +115,10 @@ public sealed interface Expr {
         };
     }
 
+    default Expr castTo(Type type) {
+        return type().equals(type) ? this : new Cast(this, type, false);
+    }
+
     default List<Expr> operands() {
         List<Expr> operands = new ArrayList<>();
         mapOperands(operand -> {

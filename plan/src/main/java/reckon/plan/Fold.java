@@ -53,8 +53,12 @@ public record Fold(Rel operator, Rel input, List<Feed> feeds) {
                 Optional.empty();
             case Rel.Limit _, Rel.Unnest _, Rel.Numbering _, Rel.Opaque _, Rel.SieveBits _, Rel.Sieve _ ->
                 Optional.empty();
-            case Rel.AssignRange _, Rel.Sample _ -> Optional.empty();
+            case Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> Optional.empty();
         };
+    }
+
+    public static boolean isOfEdges(Rel rows) {
+        return feedsOf(rows, rows.columns()).isPresent();
     }
 
     /** Empty unless the rows are those of edges as they come. */

@@ -14,6 +14,7 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
@@ -73,6 +74,7 @@ public final class Json {
 
     private static ObjectMapper configure(MapperBuilder<?, ?> builder) {
         return builder.changeDefaultVisibility(visibility -> visibility.withIsGetterVisibility(Visibility.NONE))
+                .addModule(new SimpleModule().setDeserializerModifier(new DirectConstructors()))
                 .build();
     }
 }

@@ -73,6 +73,14 @@ public final class OrderSensitivity {
         return call.call().orderBy().isEmpty() && IN_A_TREE.contains(call.function());
     }
 
+    /** Whether its last bits can depend on the other rows of its task. Sums are exact however many there are. */
+    public static boolean mayFollowThePlan(WindowCall call) {
+        return followsOtherPartitions(call)
+                || Statistic.of(call.call())
+                        .filter(statistic -> statistic != Statistic.SUM && statistic != Statistic.AVG)
+                        .isPresent();
+    }
+
     /** Whether the call raises on no input. */
     public static boolean onlyRanks(WindowCall call) {
         return WindowCall.BY_PEERS.contains(call.function()) || call.function().equals("row_number");

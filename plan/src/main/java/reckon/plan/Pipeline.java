@@ -13,6 +13,9 @@ import reckon.plan.index.UniqueIndex;
  */
 public record Pipeline(
         List<Source> sources, List<Step> steps, int nextColumnId, List<UniqueIndex> indexes, List<String> claimed) {
+    /** Begins the name of the step that has what a check has found. If there are any, the last step fails with them all. */
+    public static final String FINDINGS = "findings of check ";
+
     public Pipeline(List<Source> sources, List<Step> steps, int nextColumnId) {
         this(sources, steps, nextColumnId, List.of(), List.of());
     }

@@ -32,12 +32,7 @@ public final class PlanningThread {
     public static <T> T call(Supplier<T> work, Runnable watch) {
         PlanningThread thread = new PlanningThread();
         CompletableFuture<T> result = CompletableFuture.supplyAsync(
-                () -> ScopedValue.where(CURRENT, thread).call(work::get),
-                task -> Thread.ofPlatform()
-                        .name("planning")
-                        .daemon()
-                        .stackSize(STACK_BYTES)
-                        .start(task));
+                () -> ScopedValue.where(CURRENT, thread).call(work::get), PlanningThread::start);
         try {
             while (!result.thenApply(_ -> true)
                     .completeOnTimeout(false, WATCH_MILLIS, TimeUnit.MILLISECONDS)
@@ -51,6 +46,15 @@ public final class PlanningThread {
             thread.abandoned = true;
             thread.interruption.run();
         }
+    }
+
+    /** Work beside it, on a stack as deep. Nothing abandons that. */
+    public static Thread start(Runnable work) {
+        return Thread.ofPlatform()
+                .name("planning")
+                .daemon()
+                .stackSize(STACK_BYTES)
+                .start(work);
     }
 
     /** Ends work that nobody waits for. Every walk over a plan passes here; on other threads it does nothing. */

@@ -3,6 +3,7 @@ package reckon.plan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -13,13 +14,21 @@ public final class PublishedPath {
     private static final int PARTS = 3;
     private static final int MAX_PARTS = 64;
 
-    private record Part(String text, Pattern pattern) {
-        Part(List<String> names) {
-            this(String.join("/", names), Wildcards.compile(String.join("/", names)));
+    /** @param start what every name that it matches starts with */
+    private record Part(String text, String start, Pattern pattern) {
+        static Part of(List<String> names) {
+            String text = String.join("/", names);
+            return new Part(text, text.split("[*?\\[]", -1)[0], Wildcards.compile(text));
         }
 
+        /** It is asked about every run of seven years, so the usual forms need no pattern. */
         boolean matches(String name) {
-            return text.equals(name) || pattern.matcher(name).matches();
+            if (!name.startsWith(start)) {
+                return false;
+            }
+            return text.equals(name)
+                    || (text.length() == start.length() + 1 && text.endsWith("*"))
+                    || (text.length() > start.length() && pattern.matcher(name).matches());
         }
     }
 
@@ -30,15 +39,15 @@ public final class PublishedPath {
     private final Part file;
 
     public PublishedPath(String text) {
-        this.text = text;
+        this.text = "published/" + text;
         List<String> names = inFull(text);
         if (names.size() < PARTS || names.size() > MAX_PARTS) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, this + " does not have the form published/<key>/<table>/*.parquet");
         }
-        file = new Part(List.of(names.removeLast()));
+        file = Part.of(List.of(names.removeLast()));
         for (int cut = 1; cut < names.size(); cut++) {
-            readings.add(new Reading(new Part(names.subList(0, cut)), new Part(names.subList(cut, names.size()))));
+            readings.add(new Reading(Part.of(names.subList(0, cut)), Part.of(names.subList(cut, names.size()))));
         }
     }
 
@@ -58,17 +67,30 @@ public final class PublishedPath {
     }
 
     public boolean matchesKey(String key) {
-        return readings.stream().anyMatch(reading -> reading.key.matches(key));
+        return any(reading -> reading.key.matches(key));
     }
 
     public boolean matches(String key, String table) {
-        return readings.stream().anyMatch(reading -> reading.key.matches(key) && reading.table.matches(table));
+        return any(reading -> reading.table.matches(table) && reading.key.matches(key));
     }
 
     /** Whether it would match, had it the table's case of letters. */
     public boolean matchesButForCase(String key, String table) {
-        return readings.stream()
-                .anyMatch(reading -> reading.key.matches(key) && reading.table.text.equalsIgnoreCase(table));
+        return any(reading -> reading.table.text.equalsIgnoreCase(table) && reading.key.matches(key));
+    }
+
+    /** Under some key, and perhaps in another case of letters. */
+    public boolean mayMatchTable(String table) {
+        return any(reading -> reading.table.matches(table) || reading.table.text.equalsIgnoreCase(table));
+    }
+
+    private boolean any(Predicate<Reading> test) {
+        for (Reading reading : readings) {
+            if (test.test(reading)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean matchesFile(String name) {
@@ -77,11 +99,16 @@ public final class PublishedPath {
 
     /** Whether it spells out this very key. */
     public boolean names(String key) {
-        return !key.contains("*") && readings.stream().anyMatch(reading -> reading.key.text.equals(key));
+        return !key.contains("*") && any(reading -> reading.key.text.equals(key));
+    }
+
+    /** Those that it {@link #names}. */
+    public List<String> namedKeys() {
+        return Lists.filter(Lists.map(readings, reading -> reading.key.text), this::names);
     }
 
     @Override
     public String toString() {
-        return "published/" + text;
+        return text;
     }
 }

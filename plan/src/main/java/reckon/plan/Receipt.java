@@ -31,10 +31,6 @@ public record Receipt(
         retention = Objects.requireNonNullElse(retention, Retention.KEPT);
     }
 
-    public Receipt retired() {
-        return with(Retention.RETIRED);
-    }
-
     public Receipt with(Retention newRetention) {
         return with(profile, newRetention, drawn, seriesEnds);
     }

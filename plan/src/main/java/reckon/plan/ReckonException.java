@@ -1,6 +1,8 @@
 package reckon.plan;
 
 import java.io.IOException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A failure with a message for the user. Its kind decides whether the work is tried again. */
@@ -21,11 +23,18 @@ public final class ReckonException extends RuntimeException {
         /** This machine lacks an input file, or may not read it. Another machine may have it. */
         UNREADABLE,
         /** The store asks for fewer requests. That says nothing of the task or the machine, so the work can wait. */
-        THROTTLED;
+        THROTTLED,
+        /** The store takes no connection from this machine, or gives no answer. Others may reach it, or it may return. */
+        UNREACHABLE;
 
         /** Whether the same work may succeed on the same machine later. */
         public boolean isTransient() {
-            return this == TRANSIENT || this == THROTTLED;
+            return this == TRANSIENT || isOfTheStore();
+        }
+
+        /** Such a failure holds a run, and does not count against it. */
+        public boolean isOfTheStore() {
+            return this == THROTTLED || this == UNREACHABLE;
         }
     }
 
@@ -42,8 +51,10 @@ public final class ReckonException extends RuntimeException {
 
     /** @param what completes "Cannot ..." */
     public static ReckonException of(String what, IOException cause) {
-        return new ReckonException(
-                kindOfIoError(String.valueOf(cause.getMessage())), "Cannot " + what + ": " + cause, cause);
+        Kind kind = cause.getCause() instanceof ReckonException known && known.kind.isOfTheStore()
+                ? known.kind
+                : kindOfIoError(String.valueOf(cause.getMessage()));
+        return new ReckonException(kind, "Cannot " + what + ": " + cause, cause);
     }
 
     /** Java and DuckDB both pass on only the operating system's words. */
@@ -51,6 +62,12 @@ public final class ReckonException extends RuntimeException {
         return message.contains("No space left") || message.contains("Disk quota exceeded")
                 ? Kind.DISK_FULL
                 : Kind.TRANSIENT;
+    }
+
+    /** Whether it comes of a store that throttles or cannot be reached. */
+    public static boolean isOutage(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof ReckonException known && known.kind.isOfTheStore());
     }
 
     public Kind kind() {

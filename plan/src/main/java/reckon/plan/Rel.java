@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,13 +107,28 @@ public sealed interface Rel {
             implements Rel {}
 
     /** A compact summary of the input's keys for a {@link Sieve}: one BLOB row a task. */
-    record SieveBits(Rel input, List<Column> keys, Column bits) implements Rel {}
+    record SieveBits(Rel input, List<Column> keys, Column bits, SieveShape shape) implements Rel {}
 
     /**
      * Keeps every row whose keys, NULLs included, are in the summary, and a few others. In stages, the
      * {@link SieveBits} run on rows hashed by exactly their keys, and each sieve receives all of their rows.
+     *
+     * @param bits those rows, or the keys themselves if the shape is {@link SieveShape#LISTED}
      */
-    record Sieve(Rel input, List<Column> keys, Rel bits) implements Rel {}
+    record Sieve(Rel input, List<Column> keys, Rel bits, SieveShape shape) implements Rel {}
+
+    /**
+     * A LEFT JOIN with a source of claims, of which it reads only what could match.
+     *
+     * @param keys each with one of {@code found} on its right
+     * @param found fields of the source, by name
+     * @param once whether a row gets at most one claim. Then it finds only the keys.
+     */
+    record Lookup(Rel input, int source, List<JoinKey> keys, List<Column> found, boolean once) implements Rel {
+        public List<Column> leftKeys() {
+            return keys.stream().map(JoinKey::left).toList();
+        }
+    }
 
     /** The task's rows from an edge, with the edge's columns by position. Only in stages. */
     record Receive(int edge, List<Column> columns) implements Rel {}
@@ -148,6 +164,18 @@ public sealed interface Rel {
 
     /** Both columns have one type. */
     record JoinKey(Column left, Column right, boolean nullsEqual) {
+        /** Pairs the columns by position. */
+        public static List<JoinKey> pairs(List<Column> left, List<Column> right, boolean nullsEqual) {
+            return IntStream.range(0, left.size())
+                    .mapToObj(i -> new JoinKey(left.get(i), right.get(i), nullsEqual))
+                    .toList();
+        }
+
+        /** For the join with its sides exchanged. */
+        public JoinKey swapped() {
+            return new JoinKey(right, left, nullsEqual);
+        }
+
         public Expr.Compare equality() {
             return new Expr.Compare(
                     nullsEqual ? Expr.Comparison.NOT_DISTINCT : Expr.Comparison.EQUAL, left.ref(), right.ref());
@@ -172,6 +200,7 @@ public sealed interface Rel {
             case Unnest r -> append(r.input().columns(), r.lists().stream().map(Assignment::column));
             case Numbering r -> append(r.input().columns(), Stream.of(r.result()));
             case AssignRange r -> append(r.input().columns(), Stream.of(r.range()));
+            case Lookup r -> append(r.input().columns(), r.found().stream());
             case SieveBits r -> List.of(r.bits());
             case Scan r -> r.columns();
             case Values r -> r.columns();
@@ -198,6 +227,7 @@ public sealed interface Rel {
             case Limit r -> new Limit(map.apply(r.input()), r.orderBy(), r.ties(), r.count(), r.offset());
             case Unnest r -> new Unnest(map.apply(r.input()), r.lists());
             case Numbering r -> new Numbering(map.apply(r.input()), r.id(), r.series(), r.ordinal(), r.result());
+            case Lookup r -> new Lookup(map.apply(r.input()), r.source(), r.keys(), r.found(), r.once());
             case Opaque r ->
                 new Opaque(
                         r.sql(),
@@ -206,8 +236,8 @@ public sealed interface Rel {
                         r.columns(),
                         r.makesChoice(),
                         r.reason());
-            case SieveBits r -> new SieveBits(map.apply(r.input()), r.keys(), r.bits());
-            case Sieve r -> new Sieve(map.apply(r.input()), r.keys(), map.apply(r.bits()));
+            case SieveBits r -> new SieveBits(map.apply(r.input()), r.keys(), r.bits(), r.shape());
+            case Sieve r -> new Sieve(map.apply(r.input()), r.keys(), map.apply(r.bits()), r.shape());
             case AssignRange r -> new AssignRange(map.apply(r.input()), r.order(), map.apply(r.cuts()), r.range());
             case Sample r -> new Sample(map.apply(r.input()), r.keys(), r.fraction());
         };

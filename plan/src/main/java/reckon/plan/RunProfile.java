@@ -1,7 +1,9 @@
 package reckon.plan;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.index.Claims;
 import reckon.plan.index.IndexUse;
 import reckon.plan.night.Night;
 
@@ -14,6 +16,7 @@ import reckon.plan.night.Night;
  * @param replaces the key of the run that it corrects
  * @param night what it was asked to do; null for a run of stored format 1
  * @param indexes null up to stored format 3, and while the run has no plan
+ * @param contents of its tables, from the commit on; empty up to stored format 4
  */
 public record RunProfile(
         boolean recorded,
@@ -21,21 +24,50 @@ public record RunProfile(
         List<String> reads,
         @Nullable String replaces,
         @Nullable Night night,
-        @Nullable IndexUse indexes) {
+        @Nullable IndexUse indexes,
+        List<TableOutline> contents) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
+
+    public RunProfile {
+        contents = Objects.requireNonNullElse(contents, List.of());
+    }
+
+    public RunProfile(
+            boolean recorded,
+            List<String> tables,
+            List<String> reads,
+            @Nullable String replaces,
+            @Nullable Night night,
+            @Nullable IndexUse indexes) {
+        this(recorded, tables, reads, replaces, night, indexes, List.of());
+    }
 
     public RunProfile(boolean recorded, List<String> tables, List<String> reads, @Nullable String replaces) {
         this(recorded, tables, reads, replaces, null, null);
     }
 
     public RunProfile billing(@Nullable Night billed) {
-        return new RunProfile(recorded, tables, reads, replaces, billed, indexes);
+        return new RunProfile(recorded, tables, reads, replaces, billed, indexes, contents);
     }
 
-    /** With the claims that these files of the run hold. */
-    public RunProfile writtenAs(List<TaskReport.OutputFile> files) {
+    public RunProfile inTurn(long number) {
         return new RunProfile(
-                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.writtenAs(files));
+                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.inTurn(number), contents);
+    }
+
+    /** With the claims and the contents that these files of the run hold. */
+    public RunProfile writtenAs(List<TaskReport.OutputFile> files) {
+        List<TableOutline> outlines = Lists.grouped(files, TaskReport.OutputFile::table).stream()
+                .flatMap(own -> TableOutline.of(own).stream())
+                .filter(outline -> !Claims.isTable(outline.table()))
+                .toList();
+        return new RunProfile(
+                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.writtenAs(files), outlines);
+    }
+
+    /** Whether two executions of a run have left the same claims and contents. */
+    public boolean hasRowsOf(RunProfile other) {
+        return use().claims().equals(other.use().claims()) && contents.equals(other.contents);
     }
 
     public IndexUse use() {

@@ -6,7 +6,7 @@ import java.util.SortedMap;
  * What admission fixes besides the plan, and what a task needs to know of its run.
  *
  * @param runId unique in the ledger, and safe in a file name
- * @param input the folder or {@code s3://} address that input paths are relative to
+ * @param input what input paths are relative to, as in {@link Mounts#root}
  * @param warehouse the folder or {@code s3://} address under which runs are published
  * @param series the last published number of every series that has one
  * @param execution counts restarts, each of which makes the choices anew, so nothing cached may outlive one

@@ -2,11 +2,12 @@ package reckon.plan;
 
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 
 /**
  * The pinned files behind one {@link SourceSpec}, sorted by path, and the columns that they share.
  *
- * @param dialect how the files are read, as settled at admission; only the storage module looks inside
+ * @param dialect how the files are read, as settled at admission; only the storage module looks inside, but for {@code Claims.couldMatch}
  */
 public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, SortedMap<String, String> dialect) {
     /** @param bytes the column's stored size over all files; an estimate for CSV */
@@ -26,6 +27,14 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
         public String withoutHolder() {
             return "No machine with input file " + path + " is alive; it is on " + String.join(", ", holders);
         }
+    }
+
+    /** A column for each field, whose id is the field's position. */
+    public List<Column> columns() {
+        return IntStream.range(0, fields.size())
+                .mapToObj(id ->
+                        new Column(id, fields.get(id).name(), fields.get(id).type()))
+                .toList();
     }
 
     public long storedBytes(String fieldName) {

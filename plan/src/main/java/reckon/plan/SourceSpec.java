@@ -25,7 +25,7 @@ public record SourceSpec(Format format, List<String> globs, SortedMap<String, St
 
     /** Whether it reads the keys of a unique index, and no table. */
     public boolean readsClaims() {
-        return published && globs.stream().anyMatch(glob -> glob.startsWith(Claims.ROOT));
+        return published && globs.size() == 1 && globs.getFirst().startsWith(Claims.ROOT);
     }
 
     public boolean listsRejects() {

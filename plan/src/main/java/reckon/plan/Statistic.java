@@ -1,6 +1,7 @@
 package reckon.plan;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -37,6 +38,44 @@ public enum Statistic {
     REGR_INTERCEPT("regr_intercept"),
     REGR_R2("regr_r2");
 
+    /** The ways to call one. A large group is made in parts, whose states are sent as BLOBs. */
+    public enum Step {
+        WHOLE,
+        /** From the arguments to a state. */
+        PART,
+        /** From states to the result. */
+        MERGED
+    }
+
+    /** One of the functions that only a task has. */
+    public record Exact(Statistic statistic, Step step) {
+        public static final List<Exact> ALL = Arrays.stream(values())
+                .flatMap(statistic -> Arrays.stream(Step.values()).map(step -> new Exact(statistic, step)))
+                .filter(exact -> exact.step == Step.WHOLE || exact.statistic.splits())
+                .toList();
+
+        public static Optional<Exact> of(AggregateCall call) {
+            return isExact(call)
+                    ? ALL.stream()
+                            .filter(exact -> exact.function().equals(call.function()))
+                            .findFirst()
+                    : Optional.empty();
+        }
+
+        public String function() {
+            return statistic.function()
+                    + (step == Step.WHOLE ? "" : "_" + step.name().toLowerCase(Locale.ROOT));
+        }
+
+        public List<Type> parameters() {
+            return step == Step.MERGED ? List.of(Type.BLOB) : Collections.nCopies(statistic.arguments(), Type.DOUBLE);
+        }
+
+        public Type result() {
+            return step == Step.PART ? Type.BLOB : Type.DOUBLE;
+        }
+    }
+
     private static final String PREFIX = "exact_";
 
     @SuppressWarnings("ImmutableEnumChecker") // From List.of.
@@ -49,6 +88,15 @@ public enum Statistic {
     /** Its name in a task's database. No other database has it. */
     public String function() {
         return PREFIX + name().toLowerCase(Locale.ROOT);
+    }
+
+    public int arguments() {
+        return this == CORR || name().startsWith("COVAR") || name().startsWith("REGR") ? 2 : 1;
+    }
+
+    /** The last bits of a product's state follow the order of the rows, so two attempts would send different ones. */
+    public boolean splits() {
+        return this != PRODUCT;
     }
 
     static boolean isExact(AggregateCall call) {

@@ -16,6 +16,8 @@ import java.util.zip.InflaterInputStream;
  * @param oldest the first version that it reads. Its records give a default to every field that came later.
  */
 public record StoredFormat(int version, int oldest) {
+    private static final int STRETCH_BYTES = 8192;
+
     public StoredFormat(int version) {
         this(version, version);
     }
@@ -32,15 +34,41 @@ public record StoredFormat(int version, int oldest) {
 
     /** A record as a version byte and deflated Smile. The deflated stream ends with a checksum. */
     public byte[] pack(Object value) {
+        return pack(value, Deflater.BEST_SPEED);
+    }
+
+    /** In the same form, for a record that is mostly packed bytes already. */
+    public byte[] packAsItIs(Object value) {
+        return pack(value, Deflater.NO_COMPRESSION);
+    }
+
+    private byte[] pack(Object value, int level) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         bytes.write(version);
-        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        try (Deflater deflater = new Deflater(level);
                 OutputStream out = new DeflaterOutputStream(bytes, deflater)) {
-            out.write(Json.BINARY.writeValueAsBytes(value));
+            byte[] plain = Json.BINARY.writeValueAsBytes(value);
+            for (int start = 0; start < plain.length; start += STRETCH_BYTES) {
+                int length = Math.min(STRETCH_BYTES, plain.length - start);
+                deflater.setStrategy(
+                        looksPacked(plain, start, length) ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY);
+                out.write(plain, start, length);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return bytes.toByteArray();
+    }
+
+    /** No value is common in packed bytes, nor in their Base64. A search for repeats is slowest there, and finds none. */
+    private static boolean looksPacked(byte[] bytes, int start, int length) {
+        int[] counts = new int[1 << Byte.SIZE];
+        for (int i = start; i < start + length; i++) {
+            if (++counts[Byte.toUnsignedInt(bytes[i])] > length / 32) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public <T> T unpack(byte[] bytes, Class<T> type, String what) {

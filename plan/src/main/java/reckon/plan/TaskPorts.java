@@ -12,9 +12,6 @@ public interface TaskPorts {
     /** Every page of this task's partition of an edge, in the order of their producers. It can be called again. */
     Iterator<byte[]> receive(int edge);
 
-    /** The size of all those pages. */
-    long receivedBytes(int edge);
-
     /** @param rest by edge, the pages that are not in the state */
     record Ahead(Fold.State state, IntFunction<Iterator<byte[]>> rest) {}
 
@@ -25,6 +22,9 @@ public interface TaskPorts {
 
     /** Adds a page to this attempt's block for a partition. */
     void send(int edge, int partition, byte[] page, int rows);
+
+    /** One of its joins or unnests has made {@link reckon.plan.revise.Made#MULTIPLIED_ROWS} rows, and is not done. */
+    default void multiplied() {}
 
     /** Whether the attempt is no longer wanted. Any thread may ask. */
     boolean isCancelled();

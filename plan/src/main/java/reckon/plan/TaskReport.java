@@ -8,20 +8,38 @@ import reckon.plan.night.Scanned;
  * What one finished attempt made.
  *
  * @param inputRows the rows in its splits, before any filter
+ * @param spilledBytes what it wrote to disk for lack of memory
  */
 public record TaskReport(
-        long inputRows, List<Sent> sent, List<OutputFile> files, List<Drawn> drawn, List<Scanned> scans) {
+        long inputRows,
+        List<Sent> sent,
+        List<OutputFile> files,
+        List<Drawn> drawn,
+        List<Scanned> scans,
+        long spilledBytes) {
     /** Of an attempt that read no input file. */
     public TaskReport(long inputRows, List<Sent> sent, List<OutputFile> files, List<Drawn> drawn) {
-        this(inputRows, sent, files, drawn, List.of());
+        this(inputRows, sent, files, drawn, List.of(), 0);
     }
 
     public TaskReport withFiles(List<OutputFile> stored) {
-        return new TaskReport(inputRows, sent, List.copyOf(stored), drawn, scans);
+        return new TaskReport(inputRows, sent, List.copyOf(stored), drawn, scans, spilledBytes);
+    }
+
+    public TaskReport withScans(List<Scanned> others) {
+        return new TaskReport(inputRows, sent, files, drawn, others, spilledBytes);
+    }
+
+    public TaskReport withSent(List<Sent> others) {
+        return new TaskReport(inputRows, others, files, drawn, scans, spilledBytes);
     }
 
     /** @param digest the sum of a hash of every row, so it does not depend on their order or their pages */
-    public record Sent(int edge, long rows, long bytes, long digest) {}
+    public record Sent(int edge, long rows, long bytes, long digest) {
+        public Sent on(int otherEdge) {
+            return new Sent(otherEdge, rows, bytes, digest);
+        }
+    }
 
     /**
      * A synced file outside the warehouse, private to its attempt until publication names it.
@@ -29,6 +47,8 @@ public record TaskReport(
      * @param tailChecksum of its last bytes; null in stored format 1, as are the next two
      * @param checksum the CRC-32C of all of it
      * @param writtenMillis the time that its folder had for it
+     * @param version the ETag that an object store gave it; null in a folder and up to stored format 3
+     * @param outline null up to stored format 3
      */
     public record OutputFile(
             String table,
@@ -37,13 +57,16 @@ public record TaskReport(
             long bytes,
             @Nullable Long tailChecksum,
             @Nullable Integer checksum,
-            @Nullable Long writtenMillis) {
+            @Nullable Long writtenMillis,
+            @Nullable String version,
+            @Nullable FileOutline outline) {
         public OutputFile(String table, String location, long rows, long bytes) {
-            this(table, location, rows, bytes, null, null, null);
+            this(table, location, rows, bytes, null, null, null, null, null);
         }
 
         public OutputFile at(String newLocation) {
-            return new OutputFile(table, newLocation, rows, bytes, tailChecksum, checksum, writtenMillis);
+            return new OutputFile(
+                    table, newLocation, rows, bytes, tailChecksum, checksum, writtenMillis, version, outline);
         }
     }
 

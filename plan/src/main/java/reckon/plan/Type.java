@@ -1,6 +1,7 @@
 package reckon.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A DuckDB type.
@@ -73,6 +74,16 @@ public record Type(Kind kind, String sql, int width, int scale, List<Type> child
         };
     }
 
+    /** Whether its values are signed integers of up to 64 bits, as they are stored, and in their order. */
+    public boolean isCounted() {
+        return switch (kind) {
+            case TINYINT, SMALLINT, INTEGER, BIGINT, UTINYINT, USMALLINT, UINTEGER, DATE, TIMESTAMP, TIMESTAMPTZ ->
+                true;
+            case DECIMAL -> width <= 18;
+            default -> false;
+        };
+    }
+
     public boolean isFloatingPoint() {
         return kind == Kind.FLOAT || kind == Kind.DOUBLE;
     }
@@ -80,6 +91,23 @@ public record Type(Kind kind, String sql, int width, int scale, List<Type> child
     /** Whether two equal values can still be told apart, as 0.0 and -0.0 can, or 1 day and 24 hours. */
     public boolean hidesDifferences() {
         return isFloatingPoint() || kind == Kind.INTERVAL || children.stream().anyMatch(Type::hidesDifferences);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof Type type
+                        && sql.equals(type.sql)
+                        && kind == type.kind
+                        && width == type.width
+                        && scale == type.scale
+                        && children.equals(type.children));
+    }
+
+    /** The text keeps its hash, and tells nearly all types apart. */
+    @Override
+    public int hashCode() {
+        return sql.hashCode();
     }
 
     @Override

@@ -22,7 +22,7 @@ public record PlanOptions(
         boolean allowGaps,
         Cluster cluster,
         long rowsPerTask) {
-    /** @param slots over all workers; each runs one task at a time on one core */
+    /** @param slots the tasks that can run at once, each on a core. Workers that share cores may outnumber them. */
     public record Cluster(int machines, int workers, int slots, long memoryBytesPerSlot) {}
 
     /** Every rule on, and edges chosen by price. */
@@ -57,6 +57,10 @@ public record PlanOptions(
 
     public PlanOptions allowingGaps() {
         return new PlanOptions(naive, without, edges, conditions, true, cluster, rowsPerTask);
+    }
+
+    public PlanOptions withCluster(Cluster other) {
+        return new PlanOptions(naive, without, edges, conditions, allowGaps, other, rowsPerTask);
     }
 
     public PlanOptions withRowsPerTask(long rows) {

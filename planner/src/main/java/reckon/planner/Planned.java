@@ -31,8 +31,17 @@ public record Planned(
      * One operator of the rewritten pipeline.
      *
      * @param how where it runs and why, or empty for an operator that stays with its input
+     * @param edges those that together carry all of its rows, if any do
      */
-    public record Operator(String step, String text, OperatorClass operatorClass, long rows, int tasks, String how) {}
+    public record Operator(
+            String step,
+            String text,
+            OperatorClass operatorClass,
+            long rows,
+            long mostRows,
+            int tasks,
+            String how,
+            List<Integer> edges) {}
 
     /** The consensus rounds that a run waits for after admission, publication included. */
     public int rounds() {

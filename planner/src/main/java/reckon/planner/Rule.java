@@ -21,6 +21,8 @@ public enum Rule {
     SIMPLIFY,
     /** Turns subquery tests into semi and anti joins, and outer joins into inner ones. */
     SIMPLIFY_JOINS,
+    /** Reads only those claims of earlier runs that could match a join's keys. */
+    LOOK_UP_CLAIMS,
     /** Orders joins by cost, and holds the smaller side in memory. */
     ORDER_JOINS,
     /** Ranks rows before a join that only looks up their partition's key. */
@@ -29,6 +31,12 @@ public enum Rule {
     NARROW_ROWS,
     /** Finds the medians and quantiles of a large group by rank, on all workers. */
     RANK_QUANTILES,
+    /** Makes subtotals and DISTINCT calls from finer groups, and not from all rows. */
+    ROLL_UP_GROUPS,
+    /** Aggregates a few large partitions and joins their totals to the rows, in place of a window. */
+    JOIN_TOTALS,
+    /** Aggregates by a join's keys before the join. */
+    AGGREGATE_BEFORE_JOIN,
     /** Drops rows that cannot match a selective join before they are sent. */
     SIEVE_JOINS,
     /** A keyed dedup or window waits for its own producers, and needs no agreement. */
@@ -39,6 +47,8 @@ public enum Rule {
     MOVE_ROWS_ONCE,
     /** Every reader derives cuts, offsets and totals from what their producers send, with no stage between. */
     DERIVE_SMALL_VALUES,
+    /** Gives a stage on hundreds of slots one wave of tasks, and not two. */
+    USE_ONE_WAVE,
     /** Aggregates, dedups and limits in part before rows are sent. */
     COMBINE_EARLY,
     /** Sends a small side to every worker, so that the large side stays where it is. */
@@ -48,7 +58,9 @@ public enum Rule {
     /** Independent agreements of one level share a round. */
     BATCH_AGREEMENTS,
     /** Does not wait for a round whose values are functions of the admitted input. */
-    SKIP_DETERMINED_ROUNDS;
+    SKIP_DETERMINED_ROUNDS,
+    /** Plans a running pipeline again where its counts are far from the estimates. */
+    REVISE_PLANS;
 
     /** The rule that {@code --without} names. */
     public static Rule named(String label) {

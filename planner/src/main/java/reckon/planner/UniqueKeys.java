@@ -57,6 +57,7 @@ public final class UniqueKeys {
             case Rel.Dedup dedup ->
                 Stream.concat(Stream.of(dedup.keys()), of(dedup.input()).stream())
                         .toList();
+            case Rel.Lookup lookup -> lookup.once() ? of(lookup.input()) : List.of();
             case Rel.Limit limit -> limit.count() <= 1 ? List.of(List.of()) : of(limit.input());
             case Rel.Window _, Rel.Numbering _, Rel.Sieve _, Rel.AssignRange _, Rel.Sample _ ->
                 of(rel.inputs().getFirst());

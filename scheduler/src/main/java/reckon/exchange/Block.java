@@ -28,6 +28,8 @@ final class Block {
     Peer firstTaker;
 
     private int users = 1;
+    /** The block whose pages it borrows. */
+    private @Nullable Block lender;
 
     Block(int edge, int producer, int partition, long attempt, long digest, List<Page> pages) {
         this.edge = edge;
@@ -35,7 +37,7 @@ final class Block {
         this.partition = partition;
         this.attempt = attempt;
         this.digest = digest;
-        this.pages = List.copyOf(pages);
+        this.pages = pages.size() == 1 ? List.of(pages.getFirst()) : List.copyOf(pages);
         long size = 0;
         long sum = 0;
         for (int index = 0; index < pages.size(); index++) {
@@ -72,8 +74,19 @@ final class Block {
 
     void release() {
         if (--users == 0) {
-            pages.forEach(Page::free);
+            if (lender == null) {
+                pages.forEach(Page::free);
+            } else {
+                lender.release();
+            }
         }
+    }
+
+    /** The same pages under the id that another plan has for their edge. */
+    Block on(int otherEdge) {
+        var block = new Block(otherEdge, producer, partition, attempt, digest, pages);
+        block.lender = retain();
+        return block;
     }
 
     void cool() {

@@ -2,6 +2,8 @@ package reckon.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import reckon.plan.Lists;
 import reckon.protocol.Grid;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.PeerMessage.Purpose;
@@ -13,10 +15,14 @@ import reckon.protocol.Topology;
 
 /**
  * Brings a block to every worker, down a tree over the roster. In a grid there is one tree over the producer's column
- * and then one over each row, so that the block goes only between neighbours, and enters each row once.
+ * and then one over each row, so that the block goes only between neighbours, and enters each row once. A row's tree has
+ * one worker of each machine, which passes the block to the others there.
  */
 final class Broadcasts {
     private record Early(Block block, Errand errand) {}
+
+    /** This worker's part in one tree, and those that it has sent to so far. */
+    private record Duty(Block block, Errand errand, Supplier<List<String>> children, List<String> served) {}
 
     private final RunContext run;
     private final Inbox inbox;
@@ -24,6 +30,9 @@ final class Broadcasts {
 
     /** Their senders have heard of a new worker a moment before this one. */
     private final List<Early> early = new ArrayList<>();
+
+    /** Their blocks are held by the inbox. */
+    private final List<Duty> duties = new ArrayList<>();
 
     Broadcasts(RunContext run, Inbox inbox, Outbox outbox) {
         this.run = run;
@@ -35,11 +44,13 @@ final class Broadcasts {
         inbox.offer(block);
         int workers = run.shape().roster().size();
         if (run.shape().topology() == Topology.FLAT) {
-            beginTree(run.shape().roster(), block, new Errand(Purpose.RELAY, 0, workers));
+            List<Peer> roster = run.shape().roster();
+            beginTree(() -> roster, block, new Errand(Purpose.RELAY, 0, workers));
         } else {
             int column = run.place() < 0 ? 0 : run.grid().cellOf(run.self).column();
+            Grid grid = run.grid();
             beginTree(
-                    run.grid().column(column, run.avoided::contains),
+                    () -> grid.column(column, run.avoided::contains),
                     block,
                     new Errand(Purpose.COLUMN, column, workers));
         }
@@ -60,16 +71,57 @@ final class Broadcasts {
         }
         slot.relayed.set(mark);
         if (errand.purpose() == Purpose.RELAY) {
-            continueTree(run.shape().roster().subList(0, workers), run.place(), block, errand);
+            List<Peer> roster = run.shape().roster().subList(0, workers);
+            continueTree(() -> roster, run.place(), block, errand);
             return;
         }
         Grid grid = run.gridOf(workers);
         Grid.Cell cell = grid.cellOf(run.self);
         if (errand.purpose() == Purpose.COLUMN) {
-            continueTree(grid.column(errand.target(), run.avoided::contains), cell.row(), block, errand);
-            beginTree(grid.row(cell.row()), block, new Errand(Purpose.ROW, 0, workers));
+            continueTree(() -> grid.column(errand.target(), run.avoided::contains), cell.row(), block, errand);
+            beginTree(
+                    () -> Lists.map(machinesOf(grid, cell), this::headOf), block, new Errand(Purpose.ROW, 0, workers));
         } else {
-            continueTree(grid.row(cell.row()), cell.column(), block, errand);
+            continueRow(machinesOf(grid, cell), grid.row(cell.row()).get(cell.column()), block, errand);
+        }
+    }
+
+    private static List<List<Peer>> machinesOf(Grid grid, Grid.Cell cell) {
+        return Lists.grouped(grid.row(cell.row()), Peer::machine);
+    }
+
+    private Peer headOf(List<Peer> machine) {
+        return machine.stream()
+                .filter(peer -> !run.avoided.contains(peer.address()))
+                .findFirst()
+                .orElse(machine.getFirst());
+    }
+
+    private void continueRow(List<List<Peer>> machines, Peer self, Block block, Errand errand) {
+        int place = Lists.map(machines, machine -> machine.getFirst().machine()).indexOf(self.machine());
+        List<Peer> here = machines.get(place);
+        Peer head = headOf(here);
+        List<Peer> others = Lists.filter(here, peer -> !peer.equals(head));
+        if (!head.equals(self)) {
+            continueTree(() -> others, others.indexOf(self), block, errand);
+            return;
+        }
+        continueTree(() -> Lists.map(machines, this::headOf), place, block, errand);
+        if (!others.isEmpty()) {
+            beginTree(() -> others, block, errand);
+        }
+    }
+
+    /** Workers have left, perhaps with blocks that they had not passed on. Those who stand in for them get these now. */
+    void mendTrees() {
+        List<Duty> before = List.copyOf(duties);
+        duties.clear();
+        for (Duty duty : before) {
+            Block block = duty.block();
+            Slot slot = inbox.find(block.edge, block.partition);
+            if (slot != null && block.equals(slot.get(block.producer))) {
+                fulfil(duty);
+            }
         }
     }
 
@@ -87,15 +139,23 @@ final class Broadcasts {
         early.clear();
     }
 
-    private void beginTree(List<Peer> members, Block block, Errand errand) {
-        send(treeOf(members, block).top(run.avoided), block, errand);
+    private void beginTree(Supplier<List<Peer>> members, Block block, Errand errand) {
+        fulfil(new Duty(block, errand, () -> treeOf(members.get(), block).top(run.avoided), List.of()));
     }
 
-    private void continueTree(List<Peer> members, int place, Block block, Errand errand) {
-        send(treeOf(members, block).below(place, run.avoided), block, errand);
+    private void continueTree(Supplier<List<Peer>> members, int place, Block block, Errand errand) {
+        fulfil(new Duty(block, errand, () -> treeOf(members.get(), block).below(place, run.avoided), List.of()));
     }
 
-    private void send(List<String> addresses, Block block, Errand errand) {
+    private void fulfil(Duty duty) {
+        Block block = duty.block();
+        Errand errand = duty.errand();
+        List<String> addresses =
+                Lists.filter(duty.children().get(), child -> !duty.served().contains(child));
+        List<String> served = Lists.join(duty.served(), addresses);
+        if (!served.isEmpty()) {
+            duties.add(new Duty(block, errand, duty.children(), served));
+        }
         for (String address : addresses) {
             if (address.equals(run.self)) {
                 relay(block, errand);

@@ -91,9 +91,10 @@ final class Folding {
     }
 
     private void add(int stage, int fold, List<Integer> edges, Block block, Slot slot) {
-        long broadcasts = edges.stream()
-                .filter(edge -> run.edge(edge).spread() == Spread.BROADCAST)
-                .count();
+        int broadcasts = 0;
+        for (int edge : edges) {
+            broadcasts += run.edge(edge).spread() == Spread.BROADCAST ? 1 : 0;
+        }
         var key = new Key(stage, broadcasts > 0 ? ANY_TASK : block.partition, fold);
         Pile pile = piles.get(key);
         if (closed.contains(key) || (broadcasts > 0 && broadcasts < edges.size())) {

@@ -64,7 +64,8 @@ final class Handovers {
 
     void take(Result result) {
         Output output = outputs.of(result.attempt());
-        if (!output.counts) {
+        boolean wasOnlyAReplica = output.result != null && !output.result.whole() && result.whole();
+        if (!output.counts || wasOnlyAReplica) {
             output.result = result;
             output.counts = true;
             pushes.pushRemade(result.stage(), output);

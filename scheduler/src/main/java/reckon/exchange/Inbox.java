@@ -83,7 +83,7 @@ final class Inbox {
      * @return false if any part was damaged or out of place, so that the sender has to start its blocks again
      */
     boolean assemble(PeerMessage.Blocks message, List<Page> pages, BiConsumer<Errand, Block> receiver) {
-        if (message.pieces().stream().mapToInt(Piece::pages).sum() != pages.size()) {
+        if (message.pageCount() != pages.size()) {
             pages.forEach(Page::free);
             return false;
         }

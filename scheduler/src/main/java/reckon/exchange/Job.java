@@ -2,15 +2,19 @@ package reckon.exchange;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import reckon.plan.Fold;
 import reckon.plan.TaskReport;
+import reckon.plan.night.FileRead;
 import reckon.protocol.Order;
 import reckon.protocol.Result;
 import reckon.protocol.RunShape;
@@ -36,6 +40,8 @@ public final class Job {
     private final Map<Integer, Fold.State> states = new TreeMap<>();
     private final Map<Integer, Set<Block>> foldedBlocks = new HashMap<>();
     private volatile boolean cancelled;
+    private volatile boolean multiplied;
+    private boolean multipliedIsTold;
     private final AtomicBoolean hurried = new AtomicBoolean();
 
     /** @param inputs retained for it, by edge and producer */
@@ -62,6 +68,11 @@ public final class Job {
 
     public int task() {
         return assign.task();
+    }
+
+    /** See {@link Order.Assign#voucher}. */
+    public Optional<List<FileRead>> voucher() {
+        return Optional.ofNullable(assign.voucher());
     }
 
     /** In the order of their producers. */
@@ -94,7 +105,7 @@ public final class Job {
         return true;
     }
 
-    public long bytes(int edge) {
+    private long bytes(int edge) {
         return blocks(edge).stream().mapToLong(block -> block.bytes).sum();
     }
 
@@ -107,6 +118,18 @@ public final class Job {
         }
         partitions[place].pages.add(page);
         partitions[place].rows += rows;
+    }
+
+    /** See {@link reckon.plan.TaskPorts#multiplied}. Any thread may call. */
+    public void noteMultiplied() {
+        multiplied = true;
+    }
+
+    /** True once. */
+    boolean takeMultiplied() {
+        boolean isNews = multiplied && !multipliedIsTold;
+        multipliedIsTold |= isNews;
+        return isNews;
     }
 
     /** Any thread may ask. */
@@ -135,6 +158,8 @@ public final class Job {
     Output complete(TaskReport report, long millis) {
         List<Integer> edges = shape.stages().get(stage()).outputs();
         var output = new Output(shape);
+        List<Result.Peak> peaks =
+                edges.stream().flatMap(edge -> peakOf(edge).stream()).toList();
         long[] made = new long[edges.size()];
         for (int index = 0; index < made.length; index++) {
             made[index] = addBlocks(edges.get(index), report, output);
@@ -146,8 +171,17 @@ public final class Job {
                 .toArray();
         boolean forgets = assign.push()
                 && edges.stream().anyMatch(edge -> shape.edges().get(edge).forgets());
-        output.result = new Result(attempt(), stage(), task(), millis, report, made, seen, countRemote(), !forgets);
+        output.result =
+                new Result(attempt(), stage(), task(), millis, report, made, seen, peaks, countRemote(), !forgets);
         return output;
+    }
+
+    private Optional<Result.Peak> peakOf(int edge) {
+        Draft[] partitions = draftsOf(edge);
+        return IntStream.range(0, partitions.length)
+                .filter(place -> partitions.length > 1 && partitions[place] != null)
+                .mapToObj(place -> new Result.Peak(edge, place, partitions[place].rows))
+                .max(Comparator.comparingLong(Result.Peak::rows));
     }
 
     /** The digest covers where the rows went as well as what they are. */

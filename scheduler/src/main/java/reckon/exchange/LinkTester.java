@@ -17,12 +17,16 @@ final class LinkTester {
     /** Beyond the leader's own limit, so that a dead worker is lost before anybody is blamed for it. */
     private static final long MARGIN_MILLIS = 300;
 
+    /** On overloaded machines some answers take several times as long as the others did. */
+    private static final int SLOWEST_ANSWER_TIMES = 3;
+
     private final Session session;
     private final WorkerEffects effects;
     private final Map<String, Long> suspectedMillis = new HashMap<>();
     private final Set<String> unreported = new LinkedHashSet<>();
     private final Set<String> unanswered = new LinkedHashSet<>();
     private long test;
+    private long begunMillis;
     private long pingedMillis;
     private long answeredMillis;
 
@@ -39,6 +43,7 @@ final class LinkTester {
 
     void begin(Order.TestLinks order) {
         test = order.test();
+        begunMillis = session.now();
         unanswered.clear();
         unanswered.addAll(order.peers());
         answeredMillis = Long.MAX_VALUE;
@@ -81,7 +86,9 @@ final class LinkTester {
         if (unanswered.isEmpty() || answeredMillis == Long.MAX_VALUE) {
             return;
         }
-        if (session.now() - answeredMillis > session.silenceMillis() + MARGIN_MILLIS) {
+        long patienceMillis =
+                session.silenceMillis() + MARGIN_MILLIS + SLOWEST_ANSWER_TIMES * (answeredMillis - begunMillis);
+        if (session.now() - answeredMillis > patienceMillis) {
             end();
         } else if (session.now() - pingedMillis >= PING_AGAIN_MILLIS) {
             ping();

@@ -32,6 +32,9 @@ final class Need {
         Source source;
         long sentMillis;
         long answeredMillis;
+        /** The leader has named another reader's inbox, since pushes did not come. That reader may be pulling too. */
+        boolean referred;
+
         boolean awaitsPushes;
         boolean overdue;
 
@@ -85,6 +88,7 @@ final class Need {
 
     private void start(Source source, boolean byRelay) {
         var pull = new Pull(source, byRelay, run.now());
+        pull.referred = !patient && source.attempts().length == 0;
         if (!trim(pull)) {
             return;
         }
@@ -130,7 +134,9 @@ final class Need {
                     continue;
                 }
                 // What has not reached the home yet is likely to be on its way there.
-                pull.awaitsPushes = patient && !namesAttempts;
+                pull.awaitsPushes = pull.referred
+                        ? quietMillis(pull.begunMillis) < input.patienceMillis()
+                        : patient && !namesAttempts;
                 if (!pull.awaitsPushes) {
                     IntPredicate isAbsent = absent::get;
                     reportAbsent(pull.source.only(isAbsent));

@@ -3,9 +3,11 @@ package reckon.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Edge;
+import reckon.protocol.Renumbering;
 import reckon.protocol.Result;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
@@ -76,6 +78,15 @@ final class Output {
         return shape.stages().get(stage).outputs().stream()
                 .filter(edge -> shape.edges().get(edge).mode() == Edge.Mode.DURABLE)
                 .toList();
+    }
+
+    /** The same blocks and result for the next execution. This one must still be closed. */
+    Output inheritedAs(Renumbering ids) {
+        var heir = new Output(ids.next());
+        blocks().forEach(block -> heir.put(block.on(ids.edge(block.edge))));
+        heir.result = ids.of(Objects.requireNonNull(result));
+        heir.counts = counts;
+        return heir;
     }
 
     void forget(Block block) {

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.protocol.Order.Source;
@@ -78,10 +77,6 @@ final class Outputs {
                 .filter(output -> output.counts)
                 .flatMap(output -> Stream.ofNullable(output.result))
                 .toList();
-    }
-
-    void moveTo(Outputs other, long attempt) {
-        other.add(attempt, Objects.requireNonNull(byAttempt.remove(attempt)));
     }
 
     void drop(long attempt) {

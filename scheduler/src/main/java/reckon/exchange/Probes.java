@@ -12,7 +12,13 @@ import java.util.Map;
 final class Probes {
     private static final long LONGEST_PAUSE_MILLIS = 1_000;
 
+    /** Tunnels and address translators forget a pair of hosts after as little as 30 s. */
+    private static final long IN_TOUCH_MILLIS = 10_000;
+
     private static final class Target {
+        /** Under this very name. Another could be the leader's, which takes a probe for the end of a session. */
+        boolean hasAnswered;
+
         int unanswered;
         long probedMillis;
     }
@@ -22,6 +28,26 @@ final class Probes {
     /** None is ever forgotten, since the sender may itself be behind. */
     void learn(List<String> coordinators) {
         coordinators.forEach(coordinator -> targets.putIfAbsent(coordinator, new Target()));
+    }
+
+    void answered(String coordinator) {
+        settled(coordinator);
+        Target target = targets.get(coordinator);
+        if (target != null) {
+            target.hasAnswered = true;
+        }
+    }
+
+    /** Takes those as probed that may lead next, so that none of them then has to shake hands with every worker at once. */
+    List<String> dueToStayInTouch(String leader, long now) {
+        List<String> due = new ArrayList<>(0);
+        targets.forEach((coordinator, target) -> {
+            if (target.hasAnswered && !coordinator.equals(leader) && now - target.probedMillis >= IN_TOUCH_MILLIS) {
+                target.probedMillis = now;
+                due.add(coordinator);
+            }
+        });
+        return due;
     }
 
     /** Nothing waits there any more: it has answered, or its connection has closed. */

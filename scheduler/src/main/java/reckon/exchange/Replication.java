@@ -166,7 +166,8 @@ final class Replication {
         if (output.counts || !output.hasAllDurableBlocks(seal.result().stage())) {
             answer(seal.from(), attempt, output.counts);
         } else if (syncing.put(attempt, seal.from()) == null) {
-            output.result = seal.result();
+            output.result =
+                    seal.from().equals(run.self) ? seal.result() : seal.result().atReplica(run.shape());
             List<Page> pages = output.durableBlocks(seal.result().stage()).stream()
                     .flatMap(block -> block.pages.stream())
                     .toList();
@@ -262,8 +263,11 @@ final class Replication {
         }
     }
 
-    void inherit(Replication earlier, long attempt) {
-        pairs.computeIfAbsent(attempt, earlier.pairs::get);
+    void inherit(Replication earlier, Result result) {
+        Pair pair = earlier.pairs.get(result.attempt());
+        if (pair != null) {
+            pairs.putIfAbsent(result.attempt(), new Pair(result, pair.partner()));
+        }
     }
 
     void cancel(long attempt) {

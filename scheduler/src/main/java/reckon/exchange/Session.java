@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import reckon.protocol.Message;
@@ -21,9 +22,15 @@ final class Session {
     /** Workers that no leader can reach must not keep the leadership rotating for ever. */
     private static final long STRANDED_UNTIL_MILLIS = 20_000;
 
+    /** Heartbeats are the further apart the more the leader has to do. */
+    private static final int HOLDS_A_HEARTBEAT = 8;
+
+    private record Held(Report.Started started, long sinceMillis) {}
+
     final WorkerInfo worker;
     final LinkTester links;
     private final Probes probes = new Probes();
+    private final List<Held> held = new ArrayList<>();
     private final WorkerEffects effects;
     private long clockMillis;
     private long now;
@@ -34,6 +41,7 @@ final class Session {
     private long term = -1;
     private long id;
     private long sent;
+    private long sentMillis = -1;
     private long received;
     private long heardMillis;
     /** Of the last order, which shows that messages pass both ways. */
@@ -65,6 +73,7 @@ final class Session {
         term = invite.term();
         id = invite.session();
         setPace(invite.pace());
+        held.clear();
         sent = 0;
         received = 0;
         heardMillis = now;
@@ -84,14 +93,39 @@ final class Session {
 
     /** Dropped without a session; the next inventory makes up for it. */
     void report(Report report) {
+        List<Report> reports = takeHeld();
+        reports.add(report);
+        send(reports);
+    }
+
+    /** Most tasks of a large cluster are so short that their start can travel with their end. */
+    void reportSoon(Report.Started started) {
+        if (now == sentMillis) {
+            // It shares the packet of what has just been sent.
+            report(started);
+        } else {
+            held.add(new Held(started, now));
+        }
+    }
+
+    private List<Report> takeHeld() {
+        List<Report> reports = new ArrayList<>(held.size() + 1);
+        held.forEach(each -> reports.add(each.started().after(now - each.sinceMillis())));
+        held.clear();
+        return reports;
+    }
+
+    private void send(List<Report> reports) {
         if (open) {
+            Report report = reports.size() == 1 ? reports.getFirst() : new Report.Several(reports);
             effects.send(leader, new Message.FromWorker(worker.address(), term, id, sent++, report));
+            sentMillis = now;
         }
     }
 
     void learn(Message.Coordinators answer) {
         probes.learn(answer.addresses());
-        probes.settled(answer.from());
+        probes.answered(answer.from());
     }
 
     void disconnected(String address) {
@@ -100,6 +134,9 @@ final class Session {
     }
 
     void tick(Supplier<Report.Heartbeat> heartbeat) {
+        if (!held.isEmpty() && now - held.getFirst().sinceMillis() >= pace.heartbeatMillis() / HOLDS_A_HEARTBEAT) {
+            send(takeHeld());
+        }
         if (now < nextBeatMillis) {
             return;
         }
@@ -109,11 +146,10 @@ final class Session {
         // Heartbeats then stop, so that a leader which hears this worker but is not heard gives it up.
         open &= silentMillis < quietMillis + pace.silenceMillis();
         report(heartbeat.get());
-        if (!open || silentMillis > quietMillis) {
-            probes.due(open ? leader : "", pace.heartbeatMillis(), now)
-                    .forEach(coordinator ->
-                            effects.send(coordinator, new Message.Probe(worker.address(), isStranded())));
-        }
+        List<String> probed = open && silentMillis <= quietMillis
+                ? probes.dueToStayInTouch(leader, now)
+                : probes.due(open ? leader : "", pace.heartbeatMillis(), now);
+        probed.forEach(coordinator -> effects.send(coordinator, new Message.Probe(worker.address(), isStranded())));
     }
 
     private boolean isStranded() {

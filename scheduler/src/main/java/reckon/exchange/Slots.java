@@ -66,11 +66,12 @@ final class Slots {
             effects.execute(job);
             run.started(job);
         }
-        int most = count
-                - (int) executing.entrySet().stream()
-                        .filter(entry ->
-                                !entry.getValue().context.isLong(entry.getKey().stage()))
-                        .count();
-        runs.forEach(run -> run.folding.start(most));
+        int most = count;
+        for (Map.Entry<Job, WorkerRun> entry : executing.entrySet()) {
+            most -= entry.getValue().context.isLong(entry.getKey().stage()) ? 0 : 1;
+        }
+        for (WorkerRun run : runs) {
+            run.folding.start(most);
+        }
     }
 }

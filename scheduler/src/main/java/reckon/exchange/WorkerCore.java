@@ -152,6 +152,11 @@ public final class WorkerCore {
         }
     }
 
+    public void examined(Report.InRun answer, long nowMillis) {
+        session.setClock(nowMillis);
+        session.report(answer);
+    }
+
     /** Messages to this address may have been lost. */
     public void disconnected(String address, long nowMillis) {
         session.setClock(nowMillis);
@@ -262,7 +267,7 @@ public final class WorkerCore {
         WorkerRun run = runs.get(order.run());
         WorkerRun earlier = runs.get(order.earlier());
         if (run != null && earlier != null) {
-            run.inherit(earlier, order.stages());
+            run.inherit(earlier, order.inheritance());
         }
         end(order.earlier());
     }

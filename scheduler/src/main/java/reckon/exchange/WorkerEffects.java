@@ -28,6 +28,9 @@ public interface WorkerEffects {
     /** Puts pages on the disk for good, and answers with {@link WorkerCore#synced}. */
     void sync(String run, long attempt, List<Page> pages);
 
+    /** Beside the slots' jobs. To be answered with {@link WorkerCore#examined}, unless the machine has no input. */
+    default void examine(Order.AboutCopies question) {}
+
     /** Whether blocks that have arrived are stuck on their way to the disk, and with them all that their sender says. */
     default boolean isDiskStuck() {
         return false;

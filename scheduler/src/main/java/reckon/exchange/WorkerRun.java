@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
+import reckon.plan.revise.Inheritance;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
+import reckon.protocol.Renumbering;
 import reckon.protocol.Report;
 import reckon.protocol.Result;
 import reckon.protocol.RunShape;
+import reckon.protocol.Topology;
 
 /** One run on one worker: hands each event to the part that deals with it. */
 final class WorkerRun {
@@ -38,6 +41,7 @@ final class WorkerRun {
     private final Handovers handovers;
     private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
     private final Map<Long, Storing> storing = new LinkedHashMap<>();
+    private final Map<Long, Result> remembered = new LinkedHashMap<>();
 
     /** The edges that are kept only while there is room. */
     private final List<Integer> spare = new ArrayList<>();
@@ -91,8 +95,10 @@ final class WorkerRun {
                         located.edge(),
                         need -> located.sources().forEach(need::pull));
             case Order.Tally latest -> tally = latest;
+            case Order.Remember remember -> remember.results().forEach(each -> remembered.put(each.attempt(), each));
             case Order.Cancel cancel -> cancel(cancel.attempt());
             case Order.HandOver handOver -> handovers.give(handOver);
+            case Order.AboutCopies question -> context.effects.examine(question);
             case Order.Hurry hurry -> hurry(hurry.attempt());
             case Order.Release release -> {
                 release.edges().forEach(this::free);
@@ -121,6 +127,9 @@ final class WorkerRun {
         handovers.avoid(gone);
         transit.reshaped();
         broadcasts.reshaped();
+        if (!gone.isEmpty()) {
+            broadcasts.mendTrees();
+        }
         pushes.follow(before);
         eachNeed(need -> need.avoid(gone));
         replication.tick();
@@ -175,15 +184,18 @@ final class WorkerRun {
 
     void started(Job job) {
         attemptOf(job).started = true;
-        context.session.report(new Report.Started(context.name, job.attempt(), job.inputBytes(), job.foldedMillis));
+        var started = new Report.Started(context.name, job.attempt(), job.inputBytes(), job.foldedMillis, 0);
+        if (context.shape().topology() == Topology.GRID) {
+            context.session.reportSoon(started);
+        } else {
+            context.session.report(started);
+        }
     }
 
-    /** Its blocks leave now, and count at once unless they are durable. */
+    /** Its blocks leave now, and count at once. Durable ones are copied after the upload, and until then the task stays wanted. */
     void computed(Job job, TaskReport report, long millis) {
         Output output = release(job, report, millis);
-        boolean countsNow = output != null && output.durableBlocks(job.stage()).isEmpty();
-        var progress = new Report.Storing(
-                context.name, job.attempt(), countsNow ? Objects.requireNonNull(output).result : null);
+        var progress = new Report.Storing(context.name, job.attempt(), output == null ? null : output.result);
         storing.put(job.attempt(), new Storing(job, output, progress));
         if (output != null) {
             context.session.report(progress);
@@ -295,6 +307,11 @@ final class WorkerRun {
         collector.tick();
         outbox.tick();
         eachNeed(Need::tick);
+        for (Gathering attempt : attempts.values()) {
+            if (attempt.job != null && attempt.job.takeMultiplied()) {
+                context.session.report(new Report.Multiplied(context.name, attempt.assign.attempt()));
+            }
+        }
         replication.tick();
         flush();
     }
@@ -311,7 +328,8 @@ final class WorkerRun {
                 .filter(each -> !each.job().isCancelled())
                 .forEach(each -> active.add(new Report.Active(
                         each.job().attempt(), each.job().stage(), each.job().task(), true, each.report())));
-        return new Report.Holding(context.name, context.shape().id(), outputs.results(), active, tally);
+        return new Report.Holding(
+                context.name, context.shape().id(), outputs.results(), active, tally, List.copyOf(remembered.values()));
     }
 
     void sessionOpened() {
@@ -333,10 +351,11 @@ final class WorkerRun {
         inbox.close();
     }
 
-    void inherit(WorkerRun earlier, List<Integer> stages) {
-        for (Result result : Lists.filter(earlier.outputs.results(), each -> stages.contains(each.stage()))) {
-            earlier.outputs.moveTo(outputs, result.attempt());
-            replication.inherit(earlier.replication, result.attempt());
+    void inherit(WorkerRun earlier, Inheritance inheritance) {
+        var ids = new Renumbering(earlier.context.shape(), context.shape(), inheritance);
+        for (Result result : Lists.filter(earlier.outputs.results(), each -> inheritance.keeps(each.stage()))) {
+            outputs.add(result.attempt(), earlier.outputs.of(result.attempt()).inheritedAs(ids));
+            replication.inherit(earlier.replication, ids.of(result));
         }
     }
 

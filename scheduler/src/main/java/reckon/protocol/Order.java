@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.night.FileRead;
+import reckon.plan.revise.Inheritance;
 
 /** From the leader to a worker. A run is named by its id and execution together. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -33,8 +35,8 @@ public sealed interface Order {
     /** No run needs this draining worker any more. */
     record Dismiss() implements Order {}
 
-    /** Move the output of these stages from an earlier execution to this one, and end the earlier. */
-    record Inherit(String run, String earlier, List<Integer> stages) implements Order {}
+    /** Move the output of some stages from an earlier execution to this one, and end the earlier. */
+    record Inherit(String run, String earlier, Inheritance inheritance) implements Order {}
 
     /** Drop everything of the run. */
     record End(String run) implements Order {}
@@ -69,9 +71,28 @@ public sealed interface Order {
     /**
      * @param priority of the attempts that have their input, the lowest starts first
      * @param push false when it is not known who needs the output, so that it waits to be fetched
+     * @param voucher null if the worker's copies of the task's files were pinned. Else what was read of pinned copies,
+     *     which its own must have too before it makes a row from them.
      */
-    record Assign(String run, long attempt, int stage, int task, int priority, boolean push, List<Input> inputs)
+    record Assign(
+            String run,
+            long attempt,
+            int stage,
+            int task,
+            int priority,
+            boolean push,
+            List<Input> inputs,
+            @Nullable List<FileRead> voucher)
             implements InRun {}
+
+    /** A question that takes the worker's disk to answer. */
+    sealed interface AboutCopies extends InRun {}
+
+    /** To a machine on which the run has pinned nothing. To be answered with {@link Report.Copies}. */
+    record OfferCopies(String run) implements AboutCopies {}
+
+    /** To a machine on which a task's files were pinned. To be answered with {@link Report.Vouched}. */
+    record Vouch(String run, int stage, int task) implements AboutCopies {}
 
     /**
      * How to get the blocks of one edge that are not in the inbox.
@@ -122,6 +143,9 @@ public sealed interface Order {
      */
     record Tally(String run, long number, long[] live, int attempts, long taskMillis, long speculativeMillis)
             implements InRun {}
+
+    /** Other workers' finished attempts, of which the next leader is to be told. */
+    record Remember(String run, List<Result> results) implements InRun {}
 
     /**
      * If a lineage needs these edges after all, their producers run again.

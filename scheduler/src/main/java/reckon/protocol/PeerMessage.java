@@ -9,7 +9,15 @@ public sealed interface PeerMessage extends Message {
     String from();
 
     /** Travels with the pieces' pages as payloads, in order. Without pieces it only asks for an ack. */
-    record Blocks(String run, String from, long sequence, List<Piece> pieces) implements PeerMessage {}
+    record Blocks(String run, String from, long sequence, List<Piece> pieces) implements PeerMessage {
+        public long pageCount() {
+            long pages = 0;
+            for (Piece piece : pieces) {
+                pages += Math.max(0, piece.pages());
+            }
+            return pages;
+        }
+    }
 
     /** What the receiver does with a block. */
     enum Purpose {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
+import reckon.plan.night.FileRead;
 
 /** From a worker to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -18,8 +19,17 @@ public sealed interface Report {
     /** The worker is about to leave. */
     record Draining() implements Report {}
 
-    /** @param results of the worker's own attempts, and of those of which it has a durable copy */
-    record Holding(String run, long shapeId, List<Result> results, List<Active> active, Order.@Nullable Tally tally) {}
+    /**
+     * @param results of the worker's own attempts, and of those of which it has a durable copy
+     * @param remembered by {@link Order.Remember}
+     */
+    record Holding(
+            String run,
+            long shapeId,
+            List<Result> results,
+            List<Active> active,
+            Order.@Nullable Tally tally,
+            List<Result> remembered) {}
 
     /** @param storing if only its files are left */
     record Active(
@@ -30,6 +40,9 @@ public sealed interface Report {
             @Nullable Storing storing) {}
 
     record Heartbeat(List<String> runs) implements Report {}
+
+    /** In order, as if each had come by itself. */
+    record Several(List<Report> reports) implements Report {}
 
     /** These have left a push or a pull unanswered. They may only be busy. */
     record Suspects(List<String> addresses) implements Report {}
@@ -52,8 +65,13 @@ public sealed interface Report {
      * The attempt has its input and a slot.
      *
      * @param foldedMillis what the worker has spent on folding the task's own blocks
+     * @param agoMillis for how long this report has waited for others
      */
-    record Started(String run, long attempt, long inputBytes, long foldedMillis) implements InRun {}
+    record Started(String run, long attempt, long inputBytes, long foldedMillis, long agoMillis) implements InRun {
+        public Started after(long millis) {
+            return new Started(run, attempt, inputBytes, foldedMillis, agoMillis + millis);
+        }
+    }
 
     /**
      * The attempt has left its slot, and is making its files durable.
@@ -69,6 +87,9 @@ public sealed interface Report {
     record Hangs(String run, long attempt) implements InRun {
         public static final int EVERY_MILLIS = 30_000;
     }
+
+    /** See {@link reckon.plan.TaskPorts#multiplied}. */
+    record Multiplied(String run, long attempt) implements InRun {}
 
     record Failed(String run, long attempt, ReckonException.Kind kind, String cause) implements InRun {}
 
@@ -87,6 +108,15 @@ public sealed interface Report {
      * @param slow bytes still pass between the two
      */
     record Unheard(String run, long attempt, String source, boolean slow) implements InRun {}
+
+    /** The tasks whose files all lie on the worker's machine, by their paths and sizes. */
+    record Copies(String run, List<Offer> offers) implements InRun {}
+
+    /** @param needsVoucher false if the plan's fingerprints cover all bytes of the task's files */
+    record Offer(int stage, int task, boolean needsVoucher) {}
+
+    /** @param reads of the task's files, or none if they are no longer as they were pinned */
+    record Vouched(String run, int stage, int task, List<FileRead> reads) implements InRun {}
 
     /** Blocks that arrived could not be stored, or synced. */
     record DiskFull(String run, String cause) implements InRun {}

@@ -1,5 +1,7 @@
 package reckon.protocol;
 
+import java.util.List;
+import reckon.plan.Edge;
 import reckon.plan.TaskReport;
 
 /**
@@ -7,8 +9,9 @@ import reckon.plan.TaskReport;
  *
  * @param made a digest for each of the stage's outputs
  * @param seen for each of its inputs, the sum of {@link #term} over the blocks that the attempt read
+ * @param peaks for each of its outputs that has several partitions, the one that got the most rows
  * @param remoteBytes how much of that came over the network for it
- * @param whole false if its worker forgets blocks once their homes have them
+ * @param whole false if its worker forgets blocks once their homes have them, or has a copy of only some edges
  */
 public record Result(
         long attempt,
@@ -18,10 +21,20 @@ public record Result(
         TaskReport report,
         long[] made,
         long[] seen,
+        List<Peak> peaks,
         long remoteBytes,
         boolean whole) {
+    public record Peak(int edge, int partition, long rows) {}
+
     public Result with(TaskReport whole) {
-        return new Result(attempt, stage, task, millis, whole, made, seen, remoteBytes, this.whole);
+        return new Result(attempt, stage, task, millis, whole, made, seen, peaks, remoteBytes, this.whole);
+    }
+
+    /** As it holds for the worker with its durable copy. */
+    public Result atReplica(RunShape shape) {
+        boolean hasAll = shape.stages().get(stage).outputs().stream()
+                .allMatch(edge -> shape.edges().get(edge).mode() == Edge.Mode.DURABLE);
+        return new Result(attempt, stage, task, millis, report, made, seen, peaks, remoteBytes, whole && hasAll);
     }
 
     /** One place's share of a sum in which order does not matter, but swapping two places' values does. */

@@ -37,12 +37,6 @@ public record RunShape(
         List<String> avoided,
         List<Phase> phases,
         List<Homes> homes) {
-    /** As estimated. The collector and each relay send it all to several workers, one after another. */
-    private static final long MOST_COLLECTED_BYTES = 8 << 20;
-
-    /** A larger block is worth messages of its own. */
-    private static final int MOST_COLLECTED_BLOCK_BYTES = 32 << 10;
-
     /** @param life the id of the shape with which it joined, holding nothing; 0 if it has been there from the start */
     public record Peer(
             String address, String machine, @Nullable String zone, long life) {
@@ -131,14 +125,15 @@ public record RunShape(
                 Lists.map(stages, stage -> Homes.inTurn(stage.tasks(), stage.homeOffset(), roster.size())));
     }
 
-    public static List<EdgeShape> edgesOf(StagePlan plan, int workers) {
+    public static List<EdgeShape> edgesOf(StagePlan plan, List<Peer> roster) {
+        long machines = roster.stream().map(Peer::machine).distinct().count();
         List<List<Integer>> inputs = Lists.map(plan.stages(), Stage::receives);
-        return Lists.map(plan.edges(), edge -> shapeOf(edge, plan, inputs, workers));
+        return Lists.map(plan.edges(), edge -> shapeOf(edge, plan, inputs, roster.size(), machines));
     }
 
     public static RunShape of(String run, long id, List<Peer> roster, StagePlan plan, Topology topology) {
         List<List<Integer>> inputs = Lists.map(plan.stages(), Stage::receives);
-        List<EdgeShape> edges = edgesOf(plan, roster.size());
+        List<EdgeShape> edges = edgesOf(plan, roster);
         int[] families = families(inputs.size(), edges);
         List<StageShape> stages = new ArrayList<>();
         int nextOffset = 0;
@@ -156,7 +151,8 @@ public record RunShape(
         return new RunShape(run, id, roster, stages, edges, topology.resolve(roster));
     }
 
-    private static EdgeShape shapeOf(Edge edge, StagePlan plan, List<List<Integer>> inputs, int workers) {
+    private static EdgeShape shapeOf(
+            Edge edge, StagePlan plan, List<List<Integer>> inputs, int workers, long machines) {
         List<Integer> consumers = IntStream.range(0, inputs.size())
                 .filter(stage -> inputs.get(stage).contains(edge.id()))
                 .boxed()
@@ -176,8 +172,10 @@ public record RunShape(
         boolean collected = spread == Spread.BROADCAST
                 && !choice
                 && Math.min(workers, Math.min(producers, readers)) > RelayTree.FAN_OUT
-                && edge.bytes() <= Math.min(MOST_COLLECTED_BYTES, (long) producers * MOST_COLLECTED_BLOCK_BYTES);
-        boolean wide = collected || (spread == Spread.BROADCAST && 2 * readers >= workers);
+                && Edge.Routing.Broadcast.sharesOneTree((double) edge.bytes(), producers);
+        // Where workers share cores, a stage that fills the cluster may have only one task on each machine.
+        boolean isReadWidely = 2L * readers >= (readers > RelayTree.FAN_OUT * RelayTree.FAN_OUT ? machines : workers);
+        boolean wide = collected || (spread == Spread.BROADCAST && isReadWidely);
         return new EdgeShape(edge.producer(), consumers, edge.partitions(), spread, mode, choice, collected, wide);
     }
 

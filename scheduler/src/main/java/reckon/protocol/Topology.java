@@ -19,7 +19,7 @@ public enum Topology {
     public static final String PROPERTY = "reckon.exchange";
 
     private static final int MOST_FLAT_WORKERS = 128;
-    private static final int MOST_MIXED_WORKERS = 768;
+    private static final int MOST_MIXED_WORKERS = 1_200;
 
     /** As this process was started. */
     public static Topology configured() {

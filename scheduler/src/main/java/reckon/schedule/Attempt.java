@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import reckon.schedule.AttemptView.State;
@@ -29,8 +30,9 @@ final class Attempt {
     boolean ahead;
     /** It waits for a producer to run again, so it does not count against its worker's slots. */
     boolean blocked;
-    /** It has stopped waiting for pushes, and has asked where some of its input is. */
-    boolean pulls;
+
+    /** By edge, the producers for whose blocks it has been sent to another reader. */
+    final Map<Integer, BitSet> referred = new HashMap<>(0);
 
     /** When it may next get leave to repeat an upload. */
     long nextHurryMillis;

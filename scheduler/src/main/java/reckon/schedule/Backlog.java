@@ -1,13 +1,14 @@
 package reckon.schedule;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,11 @@ final class Backlog {
     static final long LIGHT_BYTES = 256 << 10;
 
     private static final Comparator<Task> BY_STAGE = Comparator.comparingInt(Backlog::priority);
-    private static final Comparator<Task> FROM_FRONT = BY_STAGE.thenComparingInt(task -> task.index);
-    private static final Comparator<Task> FROM_BACK =
-            BY_STAGE.thenComparingDouble(task -> -task.ownerSlowness).thenComparingInt(task -> -task.index);
+    private static final Comparator<Task> FROM_FRONT =
+            BY_STAGE.thenComparingInt(Backlog::pinnedCopies).thenComparingInt(task -> task.index);
+    private static final Comparator<Task> FROM_BACK = BY_STAGE.thenComparingInt(Backlog::pinnedCopies)
+            .thenComparingDouble(task -> -task.ownerSlowness)
+            .thenComparingInt(task -> -task.index);
 
     private final Map<Member, NavigableSet<Task>> own = new HashMap<>();
     private final Map<String, NavigableSet<Task>> onMachine = new HashMap<>();
@@ -32,6 +35,11 @@ final class Backlog {
     /** Urgent tasks go first, upstream before downstream; then by the rank of their stages. */
     static int priority(Task task) {
         return task.urgent ? Integer.MIN_VALUE + task.stage.id : task.stage.rank;
+    }
+
+    /** Files with few go first. Until a pinned copy has been read, no other can stand in for it. */
+    static int pinnedCopies(Task task) {
+        return task.pinnedOn == null ? 0 : task.pinnedOn.size();
     }
 
     void add(Task task, Member member) {
@@ -62,15 +70,20 @@ final class Backlog {
         return queueOf(member).isEmpty() ? null : queueOf(member).first();
     }
 
-    Collection<Task> onMachine(String machine) {
+    @Nullable
+    Task firstOwn(Member member, Predicate<Task> test) {
+        return queueOf(member).stream().filter(test).findFirst().orElse(null);
+    }
+
+    SortedSet<Task> onMachine(String machine) {
         return machineQueue(machine);
     }
 
-    Collection<Task> light() {
+    SortedSet<Task> light() {
         return light;
     }
 
-    Collection<Task> heavy() {
+    SortedSet<Task> heavy() {
         return heavy;
     }
 

@@ -14,6 +14,9 @@ import reckon.schedule.policy.WorkStealing;
 
 /** Feeds the estimates, and gives idle workers the attempts that wait for a slot and copies of those that are late. */
 final class Balancer {
+    private static final int ATTEMPTS_A_MILLISECOND = 25;
+
+    private final Pace pace = new Pace(ATTEMPTS_A_MILLISECOND);
     private final Run run;
     private final Placement placement;
 
@@ -34,7 +37,7 @@ final class Balancer {
     }
 
     void tick() {
-        if (run.members.idle().isEmpty()) {
+        if (run.members.idle().isEmpty() || !pace.takeTurn(run.live.size(), run.now)) {
             return;
         }
         var speculation =

@@ -1,11 +1,8 @@
 package reckon.schedule;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import reckon.plan.cost.Speed;
 import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
@@ -119,7 +116,7 @@ final class InputSources {
 
     /** A worker that came too late for the tree pulls from an earlier reader, or all such would ask the producers at once. */
     private Order.Input broadcastFor(int edge, Member member) {
-        Readers earlier = readers.computeIfAbsent(edge, _ -> new Readers());
+        Readers earlier = readers.computeIfAbsent(edge, _ -> new Readers(1, 2));
         earlier.add(member);
         Member parent = null;
         if (!run.roster.isPushedSince(member.address, run.producerOf(edge).begunShape)) {
@@ -153,28 +150,5 @@ final class InputSources {
         long sendingMillis = producers.lost.isEmpty() ? run.shape.roster().size() : 0;
         long stallMillis = producers.hasLostOutput ? 0 : run.members.commonStallMillis();
         return (int) (PUSH_PATIENCE_MILLIS + sendingMillis + stallMillis);
-    }
-
-    /** A binary tree of workers, in the order in which they came. */
-    private static final class Readers {
-        private final List<Member> members = new ArrayList<>();
-        private final Map<Member, Integer> places = new HashMap<>();
-
-        void add(Member member) {
-            if (places.putIfAbsent(member, members.size()) == null) {
-                members.add(member);
-            }
-        }
-
-        @Nullable
-        Member above(Member member, Predicate<Member> isUsable) {
-            for (int place = places.getOrDefault(member, 0); place > 0; ) {
-                place = (place - 1) / 2;
-                if (isUsable.test(members.get(place))) {
-                    return members.get(place);
-                }
-            }
-            return null;
-        }
     }
 }

@@ -24,6 +24,9 @@ final class LateUploads {
     /** A worker repeats no faster. */
     private static final long PAUSE_MILLIS = 1_000;
 
+    private static final int ATTEMPTS_A_MILLISECOND = 25;
+
+    private final Pace pace = new Pace(ATTEMPTS_A_MILLISECOND);
     private final Run run;
     private int leavesOwed;
 
@@ -36,6 +39,9 @@ final class LateUploads {
     }
 
     void tick() {
+        if (!pace.takeTurn(run.live.size(), run.now)) {
+            return;
+        }
         List<Attempt> storing = run.live.stream()
                 .filter(Attempt::isStoring)
                 .sorted(Comparator.comparingLong(attempt -> attempt.storingMillis))

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import reckon.plan.Edge;
 import reckon.protocol.Homes;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
@@ -22,11 +23,13 @@ final class Lineage {
 
     private final Run run;
     private final Placement placement;
+    private final Referrals referrals;
     private final Map<Task, Long> lostChoices = new LinkedHashMap<>();
 
     Lineage(Run run, Placement placement) {
         this.run = run;
         this.placement = placement;
+        this.referrals = new Referrals(run);
     }
 
     /** Queues a task if it is wanted, could run, and is not running. */
@@ -73,6 +76,9 @@ final class Lineage {
                 }
             } else if (edge.spread() == Spread.PARTITIONED && hasLostHome) {
                 List.copyOf(producers.lost).forEach(this::demand);
+                if (edge.mode() != Edge.Mode.DURABLE) {
+                    List.copyOf(producers.partlyLost).forEach(this::demand);
+                }
             }
         }
     }
@@ -118,6 +124,9 @@ final class Lineage {
 
     private void noteIfLost(Task task) {
         Result result = task.result;
+        if (hasOnlyDurableEdgesLeft(task)) {
+            task.stage.partlyLost.add(task);
+        }
         if (result == null
                 || !task.holders.isEmpty()
                 || task.stage.shape.outputs().isEmpty()) {
@@ -130,6 +139,7 @@ final class Lineage {
             task.stage.finished--;
             task.stage.inputRows -= result.report().inputRows();
             result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] -= sent.bytes());
+            run.flows.remove(result);
             Attempt attempt = run.attempts.get(result.attempt());
             if (attempt != null) {
                 attempt.state = State.LOST;
@@ -142,6 +152,13 @@ final class Lineage {
         if (forwardConsumers(task).stream().anyMatch(consumer -> consumer.wanted && !isRunning(consumer))) {
             demand(task);
         }
+    }
+
+    private boolean hasOnlyDurableEdgesLeft(Task task) {
+        return !task.holders.isEmpty()
+                && !task.hasWholeHolder()
+                && task.stage.shape.outputs().stream()
+                        .noneMatch(edge -> run.edge(edge).forgets());
     }
 
     private static boolean isRunning(Task task) {
@@ -162,6 +179,9 @@ final class Lineage {
         }
         run.share(member).held.add(task);
         task.stage.lost.remove(task);
+        if (holder.whole()) {
+            task.stage.partlyLost.remove(task);
+        }
         return true;
     }
 
@@ -201,7 +221,6 @@ final class Lineage {
     }
 
     void missing(Attempt attempt, Report.Missing missing) {
-        attempt.pulls = true;
         List<Task> all = run.producerOf(missing.edge()).tasks;
         Order.Source absent = missing.absent();
         for (int index = 0; absent != null && index < absent.attempts().length; index++) {
@@ -229,7 +248,7 @@ final class Lineage {
                 demand(producer);
             }
         }
-        List<Order.Source> sources = sources(producers, attempt.member);
+        List<Order.Source> sources = referrals.sources(attempt, edge, producers);
         if (!sources.isEmpty()) {
             run.members.send(attempt.member, new Order.Located(run.name, attempt.id, edge, sources));
         }

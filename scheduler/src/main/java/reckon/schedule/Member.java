@@ -2,6 +2,7 @@ package reckon.schedule;
 
 import java.util.List;
 import reckon.exchange.WorkerCore;
+import reckon.plan.Priority;
 import reckon.protocol.RunShape.Peer;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.policy.Heartbeats;
@@ -42,6 +43,10 @@ final class Member {
     /** Those that have left their slots, and are storing files. */
     int storing;
 
+    /** Lower runs get no task here. */
+    Priority reservedFor = Priority.LOW;
+
+    long reservedUntilMillis;
     long idleSinceMillis;
     long nextTestMillis;
 

@@ -32,6 +32,7 @@ final class Membership {
 
     private static final int ATTEMPT_BITS = 36;
     private static final int REVIEW_MILLIS = 250;
+    private static final int WATCHED_A_MILLISECOND = 50;
     private static final int CROWDED_STALL_MILLIS = 1_000;
     private static final int SPEAKING_MILLIS = 10_000;
     private static final int REINVITE_MILLIS = 200;
@@ -61,6 +62,7 @@ final class Membership {
                     .thenComparingLong(member -> member.idleTurn));
     private long lastIdleTurn;
     private final FailureDetector detector = new FailureDetector();
+    private final Pace watch = new Pace(WATCHED_A_MILLISECOND);
     private long reviewedMillis;
     private long lastSession;
     private long lastAttempt;
@@ -141,14 +143,19 @@ final class Membership {
         }
         member.heartbeats.heard(member.alive, now);
         member.doubted = false;
-        switch (message.report()) {
+        take(member, message.report(), now);
+        noteLoad(member, now);
+    }
+
+    private void take(Member member, Report report, long now) {
+        switch (report) {
+            case Report.Several several -> several.reports().forEach(each -> take(member, each, now));
             case Report.Inventory inventory -> attach(member, inventory, now);
             case Report.Suspects suspects -> links.suspected(member, suspects);
             case Report.Pinged pinged -> send(member, new Order.Echo(pinged.test()));
             case Report.LinksTested result -> links.tested(member, result, now);
-            case Report.Heartbeat _, Report.Draining _, Report.InRun _ -> listener.reported(member, message.report());
+            case Report.Heartbeat _, Report.Draining _, Report.InRun _ -> listener.reported(member, report);
         }
-        noteLoad(member, now);
     }
 
     private void attach(Member member, Report.Inventory inventory, long now) {
@@ -218,6 +225,13 @@ final class Membership {
         if (stalledMillis > 0) {
             members.values().forEach(member -> member.heartbeats.excuse(stalledMillis, now));
         }
+        if (watch.takeTurn(members.size(), now)) {
+            loseSilent(now);
+        }
+        links.tick(now);
+    }
+
+    private void loseSilent(long now) {
         List<Member> overdue = members.values().stream()
                 .filter(member -> member.alive && detector.isLost(member.heartbeats, now))
                 .toList();
@@ -234,7 +248,6 @@ final class Membership {
                 lose(member, "worker " + member.info.id() + " went silent", now);
             }
         }
-        links.tick(now);
     }
 
     /** Forgets workers that have been gone for a day. */

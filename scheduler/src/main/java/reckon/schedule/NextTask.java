@@ -1,6 +1,7 @@
 package reckon.schedule;
 
-import java.util.Collection;
+import java.util.SortedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import reckon.schedule.policy.Cost;
 import reckon.schedule.policy.WorkStealing;
@@ -23,14 +24,8 @@ final class NextTask implements WorkStealing.Queued<Task> {
             return best;
         }
         // Only a few machines have a file. Were its task taken only at the end, they might all be busy by then.
-        Task onDisk = mostDelayed(backlog.onMachine(member.info.machine()), member);
-        if (best == null || (onDisk != null && priority(onDisk) <= priority(best))) {
-            best = onDisk;
-        }
-        Task light = mostDelayed(backlog.light(), member);
-        if (best == null || (light != null && priority(light) < priority(best))) {
-            best = light;
-        }
+        best = orStolen(best, backlog.onMachine(member.info.machine()), member, true);
+        best = orStolen(best, backlog.light(), member, false);
         if (best != null || !member.hasFreeSlot()) {
             return best;
         }
@@ -40,7 +35,15 @@ final class NextTask implements WorkStealing.Queued<Task> {
                 : null;
     }
 
-    private @Nullable Task mostDelayed(Collection<Task> queue, Member thief) {
+    /** The owners' loads are compared only if the queue can have something better than the task. */
+    private @Nullable Task orStolen(@Nullable Task task, SortedSet<Task> queue, Member thief, boolean takesEqual) {
+        Predicate<Task> isBetter = other ->
+                task == null || priority(other) < priority(task) || (takesEqual && priority(other) == priority(task));
+        Task stolen = queue.isEmpty() || !isBetter.test(queue.first()) ? null : mostDelayed(queue, thief);
+        return stolen != null && isBetter.test(stolen) ? stolen : task;
+    }
+
+    private @Nullable Task mostDelayed(SortedSet<Task> queue, Member thief) {
         return stealing.mostDelayed(
                 queue.stream().filter(task -> task.canRunOn(thief)).iterator());
     }

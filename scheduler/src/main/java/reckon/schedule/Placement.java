@@ -15,8 +15,6 @@ import reckon.protocol.RunShape.Spread;
 
 /** Decides which worker runs which task. */
 final class Placement {
-    private static final int MOST_ATTEMPTS = 24;
-
     private final Run run;
     private final InputSources sources;
     private final Backlog backlog = new Backlog();
@@ -56,6 +54,24 @@ final class Placement {
     void unqueue(Task task) {
         backlog.remove(task);
         parked.remove(task);
+    }
+
+    void setMachines(Task task, List<String> machines) {
+        boolean waits = task.queuedAt != null || parked.contains(task);
+        unqueue(task);
+        task.machines = machines;
+        if (waits) {
+            queue(task);
+        }
+    }
+
+    int queuedAt(Member member) {
+        return backlog.sizeAt(member);
+    }
+
+    /** The queued tasks for whose files the machine counts as a holder. */
+    int queuedFor(String machine) {
+        return backlog.onMachine(machine).size();
     }
 
     List<Task> unqueueAll(Member member) {
@@ -135,7 +151,7 @@ final class Placement {
                 : task.machines.stream().flatMap(machine -> run.members.onMachine(machine).stream());
         return candidates
                 .filter(member -> member.takesOrders() && member.hasFreeSlot() && isWelcome.test(member))
-                .filter(member -> suits(task, member))
+                .filter(member -> suits(task, member) && !run.isBarredFrom(member))
                 .filter(member -> task.live.stream().noneMatch(attempt -> attempt.member.equals(member)))
                 .limit(task.machines == null ? 1 : Long.MAX_VALUE)
                 .min(Comparator.comparingDouble(member -> member.speed.slowness()))
@@ -151,16 +167,29 @@ final class Placement {
             return assignIfAllowed(next.of(member), member);
         }
         // One more than its slots saves a round trip, but near a stage's end it would wait while other workers idle.
-        boolean hasPlenty = backlog.sizeAt(member) > member.info.slots();
+        boolean hasPlenty = backlog.sizeAt(member) > member.info.slots() || run.isBarredFrom(member);
         return !member.hasQueue() && hasPlenty && assignIfAllowed(next.of(member), member);
     }
 
     private boolean isOpenTo(Member member) {
-        return !run.over && member.takesOrders() && run.isUsable(member);
+        return !run.over
+                && !run.attemptLimit.isPaused()
+                && member.takesOrders()
+                && run.isUsable(member)
+                && (!run.isBarredFrom(member) || run.hasAllowance());
     }
 
-    private boolean assignIfAllowed(@Nullable Task task, Member member) {
-        if (task == null || wouldHoard(task, member)) {
+    /** Whether it has a task on the worker, or one that waits for it. */
+    boolean uses(Member member) {
+        return backlog.sizeAt(member) > 0 || run.share(member).live.stream().anyMatch(Attempt::takesSlot);
+    }
+
+    private boolean assignIfAllowed(@Nullable Task first, Member member) {
+        // What the blocked attempts wait for may be queued behind it.
+        Task task = first != null && wouldHoard(first, member)
+                ? backlog.firstOwn(member, other -> !wouldHoard(other, member))
+                : first;
+        if (task == null) {
             return false;
         }
         backlog.remove(task);
@@ -182,10 +211,11 @@ final class Placement {
     }
 
     void assign(Task task, Member member) {
-        if (++task.attempts - task.excused > MOST_ATTEMPTS) {
-            run.fail(Kind.TRANSIENT, "Gave up on " + task + " after " + MOST_ATTEMPTS + " attempts: " + lastNote(task));
+        if (!run.attemptLimit.allowsAnother(task)) {
+            run.fail(Kind.TRANSIENT, "Gave up on " + task + " after " + task.attempts + " attempts: " + lastNote(task));
             return;
         }
+        task.attempts++;
         var attempt = new Attempt(run.members.nextAttemptId(), task, member, run.now);
         attempt.ahead = !member.hasFreeSlot();
         attempt.copy = !task.live.isEmpty();
@@ -202,7 +232,8 @@ final class Placement {
                         task.index,
                         Backlog.priority(task),
                         !attempt.redo,
-                        inputs));
+                        inputs,
+                        task.readsLateCopyOn(member) ? task.voucher : null));
     }
 
     private String lastNote(Task task) {
@@ -242,14 +273,16 @@ final class Placement {
         }
     }
 
-    /** Whether the run could be made from its input with the workers that are here now. */
+    /** Whether the run could be made from its input with the workers that are here now. It would have no vouchers. */
     boolean couldStartAgain() {
         return run.members.aliveCount() > 0
-                && run.stages.stream().flatMap(stage -> stage.tasks.stream()).noneMatch(this::lacksMachine);
+                && run.stages.stream()
+                        .flatMap(stage -> stage.tasks.stream())
+                        .noneMatch(task -> areAllAway(task.pinnedOn));
     }
 
-    private boolean lacksMachine(Task task) {
-        return task.machines != null && task.machines.stream().noneMatch(this::isMachineAlive);
+    private boolean areAllAway(@Nullable List<String> machines) {
+        return machines != null && machines.stream().noneMatch(this::isMachineAlive);
     }
 
     @Nullable
@@ -258,7 +291,7 @@ final class Placement {
     }
 
     String whyParked(Task task) {
-        if (!lacksMachine(task)) {
+        if (!areAllAway(task.machines)) {
             return "No worker that is in working order can run " + task;
         }
         return new InputFiles(run.request.plan(), task.stage.stage).whyUnreadable(task.index, this::isMachineAlive);

@@ -8,6 +8,7 @@ import reckon.plan.Edge;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport;
+import reckon.plan.revise.Made;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape.Spread;
 
@@ -16,23 +17,22 @@ final class Progress {
     /** Smaller edges stay to the end: telling every worker would cost more than their memory. */
     private static final long LEAST_RELEASED_BYTES_A_WORKER = 256 << 10;
 
-    /**
-     * So do those that add little to what has to be kept. A new leader knows nothing of the tasks whose workers it
-     * cannot reach, and runs them again. Without their input, that would take every task of the stage before them.
-     */
+    /** So do those that add little to what has to be kept, since a reader may be lost with the leader and its witness. */
     private static final double LEAST_RELEASED_SHARE = 0.05;
 
     private final Run run;
     private final Lineage lineage;
+    private final Witnesses witnesses;
     private final Rounds rounds;
     private final BitSet released = new BitSet();
     private final BitSet spare = new BitSet();
     private final List<StageState> scans;
     private boolean scanned;
 
-    Progress(Run run, Lineage lineage) {
+    Progress(Run run, Lineage lineage, Witnesses witnesses) {
         this.run = run;
         this.lineage = lineage;
+        this.witnesses = witnesses;
         this.rounds = new Rounds(run, lineage);
 
         this.scans = Lists.filter(run.stages, stage -> stage.stage.source().isPresent());
@@ -61,6 +61,10 @@ final class Progress {
             release();
             noteScans();
         }
+    }
+
+    Made made() {
+        return run.flows.made(run, released::get);
     }
 
     private void noteScans() {
@@ -93,8 +97,10 @@ final class Progress {
     private void release() {
         List<Integer> edges = newlyUnneeded(released, false);
         spare.or(released);
-        List<Integer> behindDurable = newlyUnneeded(spare, true);
+        // Frequent losses soon take both copies of some block, and without its input that would cost whole stages.
+        List<Integer> behindDurable = run.losses.failuresASecond(run.now) > 0 ? List.of() : newlyUnneeded(spare, true);
         if (!edges.isEmpty() || !behindDurable.isEmpty()) {
+            witnesses.tell();
             run.members.broadcast(new Order.Release(run.name, edges, behindDurable));
         }
     }
@@ -122,6 +128,13 @@ final class Progress {
                 LEAST_RELEASED_SHARE * neededBytes);
         edges.removeIf(edge -> heldBytes(edge) < leastBytes);
         edges.forEach(known::set);
+        for (StageState stage : run.stages) {
+            if (!mayRun[stage.id]
+                    && stage.shape.inputs().stream()
+                            .anyMatch(edge -> known.get(edge) || witnesses.has(run.producerOf(edge)))) {
+                witnesses.add(stage);
+            }
+        }
         return edges;
     }
 

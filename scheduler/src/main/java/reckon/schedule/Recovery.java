@@ -48,14 +48,13 @@ final class Recovery {
         run.close(attempt, State.FAILED, cause);
         run.note(task + " failed on worker " + attempt.member.info.id() + ": " + cause);
         Kind kind = failure.kind();
-        if (kind == Kind.THROTTLED) {
-            task.excused++;
-            throttled.put(task, cause);
-            retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
+        if (kind.isOfTheStore()) {
+            waitForStore(attempt, failure);
             return;
         }
         if (kind == Kind.MEMORY) {
             if (Retries.isTooLarge(++task.shortages) && task.live.isEmpty()) {
+                run.shortOfMemory = task.stage;
                 run.fail(kind, cause);
                 return;
             }
@@ -82,6 +81,26 @@ final class Recovery {
         }
     }
 
+    private void waitForStore(Attempt attempt, Report.Failed failure) {
+        Task task = attempt.task;
+        boolean isUnreachable = failure.kind() == Kind.UNREACHABLE;
+        task.excused++;
+        throttled.put(
+                task,
+                "the store, which %s (%s)"
+                        .formatted(isUnreachable ? "cannot be reached" : "asks for fewer requests", failure.cause()));
+        if (isUnreachable) {
+            bar(task, attempt.member);
+        }
+        retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
+        // The fault may be this machine's, until a task has moved and fared no better.
+        if (isUnreachable
+                && throttled.keySet().stream().allMatch(held -> held.throttles <= 1)
+                && run.exclusions.keepsFailing(attempt.member)) {
+            excludeUnlessLast(attempt.member, Reason.UNFIT, "it cannot reach the store");
+        }
+    }
+
     /** Workers of one machine share its disks and links, so another machine is tried before any of them. */
     private void bar(Task task, Member member) {
         String machine = member.info.machine();
@@ -100,11 +119,11 @@ final class Recovery {
     }
 
     /** For people, while a task that the store has turned away has yet to succeed. */
-    Optional<String> throttlingStore() {
+    Optional<String> awaitedStore() {
         return throttled.entrySet().stream()
                 .filter(entry -> entry.getKey().throttles > 0)
                 .findFirst()
-                .map(entry -> "the store, which asks for fewer requests (" + entry.getValue() + ")");
+                .map(Map.Entry::getValue);
     }
 
     void diskFull(Member member, String cause) {
@@ -203,6 +222,7 @@ final class Recovery {
     }
 
     void lost(Member member, String cause) {
+        run.attemptLimit.lost(member);
         List<Attempt> given = List.copyOf(run.share(member).live);
         for (Attempt attempt : given) {
             run.close(attempt, State.LOST, cause);

@@ -23,6 +23,31 @@ final class Results {
     /** @param fresh whether it finished just now, so that its worker has whatever was not delivered */
     void accept(Member member, Result result, @Nullable Member replica, boolean fresh) {
         Task task = run.task(result.stage(), result.task());
+        // A worker that has copied an older attempt reports it too.
+        boolean isNew = fresh && task.live.stream().anyMatch(attempt -> attempt.id == result.attempt());
+        boolean isFirst = finish(member, task, result);
+        boolean holds = task.result != null && lineage.addHolder(task, member, result);
+        if (task.result != null && replica != null) {
+            holds |= lineage.addHolder(task, replica, result.atReplica(run.shape));
+        }
+        boolean isEnough = result.whole() || isNew || !task.waiters.isEmpty();
+        if (isFirst || (task.wanted && holds && isEnough)) {
+            lineage.satisfy(task);
+        } else {
+            lineage.consider(task);
+        }
+    }
+
+    /** The worker has none of the attempt's blocks, so the task runs again if they are needed. See {@link Witnesses}. */
+    void recall(Member witness, Result result) {
+        Task task = run.task(result.stage(), result.task());
+        if (task.finished == null && task.live.isEmpty() && finish(witness, task, result)) {
+            lineage.satisfy(task);
+        }
+    }
+
+    /** Returns whether it is the first attempt of its task to finish. */
+    private boolean finish(Member member, Task task, Result result) {
         Long chosen = task.stage.chosenAttempt(task.index);
         boolean isFirst = task.finished == null && (chosen == null || chosen == result.attempt());
         record(member, task, result, isFirst);
@@ -34,16 +59,7 @@ final class Results {
             }
             task.finished = result;
         }
-        boolean holds = task.result != null && lineage.addHolder(task, member, result);
-        if (task.result != null && replica != null) {
-            holds |= lineage.addHolder(task, replica, result);
-        }
-        boolean isEnough = result.whole() || fresh || !task.waiters.isEmpty();
-        if (isFirst || (task.wanted && holds && isEnough)) {
-            lineage.satisfy(task);
-        } else {
-            lineage.consider(task);
-        }
+        return isFirst;
     }
 
     /**
@@ -51,7 +67,7 @@ final class Results {
      * be published from the attempt that was agreed, so it is not proposed while that may still fail.
      */
     void storing(Attempt attempt, @Nullable Result blocks) {
-        start(attempt);
+        start(attempt, run.now);
         run.setStoring(attempt);
         Task task = attempt.task;
         if (blocks != null && !task.stage.choice) {
@@ -70,6 +86,8 @@ final class Results {
         task.stage.finished++;
         task.stage.inputRows += result.report().inputRows();
         result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
+        task.stage.spilledBytes += result.report().spilledBytes();
+        run.flows.add(result);
     }
 
     private void record(Member member, Task task, Result result, boolean isFirst) {
@@ -128,7 +146,7 @@ final class Results {
             run.open(attempt);
         }
         if (active.started()) {
-            start(attempt);
+            start(attempt, run.now);
         }
         // One that has not started is placed afresh, unless it is all there is: nothing is lost by that.
         boolean isSpare = !active.started() && (task.live.size() > 1 || !run.isUsable(member) || !task.stage.open);
@@ -143,9 +161,9 @@ final class Results {
         }
     }
 
-    void start(Attempt attempt) {
+    void start(Attempt attempt, long millis) {
         run.setBlocked(attempt, false);
         attempt.state = State.RUNNING;
-        attempt.startedMillis = attempt.startedMillis < 0 ? run.now : attempt.startedMillis;
+        attempt.startedMillis = attempt.startedMillis < 0 ? millis : attempt.startedMillis;
     }
 }

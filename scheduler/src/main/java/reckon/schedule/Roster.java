@@ -64,7 +64,7 @@ final class Roster {
                 peers,
                 List.copyOf(run.avoided),
                 Lists.map(run.stages, StageState::phase),
-                edgesFor(roster.size()),
+                edgesFor(roster),
                 topology.resolve(roster));
         run.shape = run.shape.after(change);
         run.members.broadcast(change);
@@ -75,8 +75,8 @@ final class Roster {
     }
 
     /** A broadcast that has begun to go to everyone goes on so, or its readers could not tell what is on its way. */
-    private List<RunShape.EdgeShape> edgesFor(int workers) {
-        List<RunShape.EdgeShape> edges = new ArrayList<>(RunShape.edgesOf(run.request.plan(), workers));
+    private List<RunShape.EdgeShape> edgesFor(List<RunShape.Peer> roster) {
+        List<RunShape.EdgeShape> edges = new ArrayList<>(RunShape.edgesOf(run.request.plan(), roster));
         for (int id = 0; id < edges.size(); id++) {
             if (!edges.get(id).wide() && run.producerOf(id).begun) {
                 edges.set(id, run.edge(id));

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.Stage;
 import reckon.protocol.Order;
@@ -17,9 +19,12 @@ import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.Topology;
 import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.Exclusions;
+import reckon.schedule.policy.LossRate;
 
 /** The state of one execution of a run, which {@link RunDriver} and its parts share. It is linear in the tasks. */
 final class Run {
+    private static final int FEW_SCAN_TASKS = 8;
+
     /** What a stage adds to a chain however little it does. */
     private static final double HOP_SECONDS = 0.05;
 
@@ -38,10 +43,17 @@ final class Run {
     final List<StageState> stages = new ArrayList<>();
     final SortedSet<String> avoided = new TreeSet<>();
     final Exclusions<Member> exclusions = new Exclusions<>();
+    final LossRate<Member> losses;
+    final AttemptLimit attemptLimit = new AttemptLimit(this);
     final Roster roster;
     final Tallies tallies;
     /** The bytes of the accepted attempts' blocks, by edge. */
     final long[] edgeBytes;
+
+    final Flows flows;
+
+    /** It may hold so many slots even on workers that higher runs have reserved. */
+    int allowedSlots;
 
     final Map<Long, Attempt> attempts = new LinkedHashMap<>();
     final Set<Attempt> live = new LinkedHashSet<>();
@@ -51,8 +63,11 @@ final class Run {
     long now;
     long shuffledBytes;
     int rounds;
-    /** It has finished, failed or asked for a restart, and only waits to be ended. */
+    /** It has finished, failed, been halted or asked for a restart, and only waits to be ended. */
     boolean over;
+    /** The stage for whose lack of memory it has failed. Another plan may still do. */
+    @Nullable
+    StageState shortOfMemory;
 
     Run(RunRequest request, RunShape shape, Topology topology, Membership members, Effects effects, long now) {
         this.request = request;
@@ -61,10 +76,12 @@ final class Run {
         this.members = members;
         this.effects = effects;
         this.now = now;
+        this.losses = new LossRate<>(now);
         this.roster = new Roster(this, topology);
         avoided.addAll(shape.avoided());
         this.tallies = new Tallies(this);
         this.edgeBytes = new long[shape.edges().size()];
+        this.flows = new Flows(shape.edges().size());
         for (Stage stage : request.plan().stages()) {
             var state = new StageState(stage, shape.stages().get(stage.id()));
             var files = new InputFiles(request.plan(), stage);
@@ -76,7 +93,10 @@ final class Run {
         rankStages();
     }
 
-    /** The stage with the longest chain behind it goes first, and of equals the smaller. No task may be queued. */
+    /**
+     * The stage with the longest chain behind it goes first, and of equals the smaller. But a scan of few tasks goes before
+     * all, since it delays nothing and its count may revise the plan. No task may be queued.
+     */
     void rankStages() {
         double[] followingSeconds = new double[stages.size()];
         for (StageState stage : stages.reversed()) {
@@ -91,7 +111,9 @@ final class Run {
             }
         }
         List<StageState> ranked = stages.stream()
-                .sorted(Comparator.<StageState>comparingDouble(stage -> -followingSeconds[stage.id])
+                .sorted(Comparator.<StageState, Boolean>comparing(stage -> stage.tasks.size() > FEW_SCAN_TASKS
+                                || !stage.shape.inputs().isEmpty())
+                        .thenComparingDouble(stage -> -followingSeconds[stage.id])
                         .thenComparingDouble(StageState::estimatedSeconds))
                 .toList();
         for (int rank = 0; rank < ranked.size(); rank++) {
@@ -127,6 +149,18 @@ final class Run {
 
     boolean isUsable(Member member) {
         return member.alive && !member.draining && !avoided.contains(member.address);
+    }
+
+    Priority priority() {
+        return request.priority();
+    }
+
+    boolean isBarredFrom(Member member) {
+        return member.reservedFor.isAbove(priority());
+    }
+
+    boolean hasAllowance() {
+        return allowedSlots > 0 && live.stream().filter(Attempt::takesSlot).count() < allowedSlots;
     }
 
     void setWanted(Task task, boolean wanted) {

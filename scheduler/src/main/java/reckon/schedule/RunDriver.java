@@ -1,14 +1,19 @@
 package reckon.schedule;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException.Kind;
+import reckon.plan.revise.Made;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
+import reckon.protocol.Renumbering;
 import reckon.protocol.Report;
 import reckon.protocol.Work;
 import reckon.schedule.policy.StageTimes;
@@ -28,13 +33,19 @@ final class RunDriver {
     private final Recovery recovery;
     private final Balancer balancer;
     private final LateUploads lateUploads;
+    private final Witnesses witnesses;
     private final Progress progress;
     private final Drains drains;
+    private final SpareCopies spareCopies;
+    private final LateCopies lateCopies;
     private final Standstill standstill;
     private final Order.Begin begin;
     private final long begunMillis;
     /** The workers of the roster whose inventory a new leader still lacks. */
     private final Set<String> awaited = new TreeSet<>();
+
+    /** What those inventories say of other workers' attempts. */
+    private final List<Legacy.Finished> remembered = new ArrayList<>();
 
     private @Nullable Legacy legacy;
     private boolean takingOver;
@@ -48,8 +59,12 @@ final class RunDriver {
         recovery = new Recovery(run, lineage);
         balancer = new Balancer(run, placement);
         lateUploads = new LateUploads(run);
-        progress = new Progress(run, lineage);
-        drains = new Drains(run, lineage);
+        witnesses = new Witnesses(run);
+        progress = new Progress(run, lineage, witnesses);
+        var heirs = new Heirs(run);
+        drains = new Drains(run, lineage, heirs);
+        spareCopies = new SpareCopies(run, heirs);
+        lateCopies = new LateCopies(run, placement, lineage);
 
         begin = new Order.Begin(
                 run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
@@ -60,6 +75,7 @@ final class RunDriver {
     void beginAfresh() {
         run.members.all().forEach(member -> member.speed.fade());
         relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
+        run.members.alive().forEach(lateCopies::attached);
         recovery.followLinks();
         progress.advance();
     }
@@ -75,13 +91,27 @@ final class RunDriver {
     /** The workers' inventories then say which of the finished tasks' blocks are still there. */
     void inherit(Legacy earlier) {
         run.tallies.countOnFrom(earlier.tally());
-        earlier.finished().forEach(finished -> results.accept(finished.member(), finished.result(), null, false));
+        Renumbering ids = earlier.idsIn(run);
+        earlier.finished(ids).forEach(finished -> results.accept(finished.member(), finished.result(), null, false));
         run.members.broadcast(begin);
-        run.members.broadcast(earlier.orderFor(run));
+        run.members.broadcast(new Order.Inherit(run.name, earlier.name(), ids.inheritance()));
         takeOver();
     }
 
-    /** Once it has asked for a restart. */
+    Made made() {
+        return progress.made();
+    }
+
+    /** False if it is over for a reason that no other plan would change. */
+    boolean halt() {
+        if (!run.stop() && run.shortOfMemory == null) {
+            return false;
+        }
+        legacy = Legacy.toRevision(run);
+        return true;
+    }
+
+    /** Once it has been halted, or has asked for a restart. */
     Optional<Legacy> legacy() {
         return Optional.ofNullable(legacy);
     }
@@ -89,6 +119,10 @@ final class RunDriver {
     private void finishTakingOver() {
         takingOver = false;
         run.avoided.addAll(awaited);
+        // Readers first, so that output which is gone is not asked for in their name.
+        remembered.sort(Comparator.comparingInt(each -> -each.result().stage()));
+        remembered.forEach(each -> results.recall(each.member(), each.result()));
+        remembered.clear();
         progress.advance();
     }
 
@@ -107,7 +141,14 @@ final class RunDriver {
         }
         run.tallies.found(holding == null ? null : holding.tally());
         recovery.returned(member);
+        if (holding != null) {
+            run.losses.cameBack(member);
+        }
+        if (holding != null && takingOver) {
+            holding.remembered().forEach(result -> remembered.add(new Legacy.Finished(member, result)));
+        }
         placement.workerCame();
+        lateCopies.attached(member);
         results.reconcile(
                 member,
                 holding == null ? List.of() : holding.results(),
@@ -134,6 +175,10 @@ final class RunDriver {
 
     void lost(Member member, String cause) {
         recovery.lost(member, cause);
+        witnesses.lost(member);
+        if (!member.draining) {
+            run.losses.lost(member, run.now);
+        }
         int place = begin.shape().placeOf(member.address);
         if (place >= 0 && run.now - begunMillis < RELAY_MILLIS) {
             relay(new RelayTree(begin.shape().roster(), 0).below(place, run.avoided));
@@ -149,11 +194,14 @@ final class RunDriver {
             case Report.Started started ->
                 ifLive(started.attempt(), attempt -> {
                     attempt.input = new StageTimes.Input(started.inputBytes(), started.foldedMillis());
-                    results.start(attempt);
+                    results.start(attempt, run.now - started.agoMillis());
                 });
             case Report.Storing storing -> ifLive(storing.attempt(), attempt -> storing(attempt, storing));
-            case Report.Failed failed -> ifLive(failed.attempt(), attempt -> recovery.failed(attempt, failed));
+            case Report.Failed failed -> ifLive(failed.attempt(), attempt -> failed(attempt, failed));
+            case Report.Copies copies -> lateCopies.offered(member, copies.offers());
+            case Report.Vouched vouched -> lateCopies.vouched(vouched);
             case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
+            case Report.Multiplied many -> ifLive(many.attempt(), attempt -> attempt.task.stage.multiplies = true);
             case Report.Hangs hangs ->
                 ifLive(hangs.attempt(), attempt -> attempt.hangsUntilMillis = run.now + 2L * Report.Hangs.EVERY_MILLIS);
             case Report.Unheard unheard -> recovery.unheard(unheard);
@@ -164,6 +212,15 @@ final class RunDriver {
         Attempt attempt = run.attempts.get(id);
         if (attempt != null && attempt.isLive()) {
             action.accept(attempt);
+        }
+    }
+
+    private void failed(Attempt attempt, Report.Failed failure) {
+        boolean mayBeOfTheCopy = failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA;
+        if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
+            lateCopies.refuted(attempt, failure.cause());
+        } else {
+            recovery.failed(attempt, failure);
         }
     }
 
@@ -215,15 +272,18 @@ final class RunDriver {
             return;
         }
         recovery.tick();
+        spareCopies.tick();
+        witnesses.tell();
         if (run.roster.announceIfDue()) {
             placement.requeue();
         }
         run.tallies.tick();
+        lateCopies.tick();
         placement.retryParked();
         placement.newlyParked().forEach(recovery::spareOneFor);
         List<Task> choices = lineage.choicesLostForGood();
         if (!choices.isEmpty() && run.stop()) {
-            legacy = new Legacy(run, choices);
+            legacy = Legacy.afterLoss(run, choices);
             run.effects.restart(
                     run.request.runId(),
                     run.request.execution(),
@@ -258,6 +318,19 @@ final class RunDriver {
                 && attempt.task.throttles == 0;
     }
 
+    /** Queues again what it has on workers that higher runs have reserved, but for so many of its oldest attempts. */
+    void giveWay(int spared) {
+        List<Attempt> inTheWay = run.live.stream()
+                .filter(attempt -> !takingOver && attempt.takesSlot() && run.isBarredFrom(attempt.member))
+                .skip(spared)
+                .toList();
+        for (Attempt attempt : inTheWay) {
+            run.cancel(attempt, AttemptView.State.OVERTAKEN, "gave way to a higher run");
+            attempt.task.excused++;
+        }
+        inTheWay.forEach(attempt -> lineage.consider(attempt.task));
+    }
+
     void balance() {
         if (!takingOver) {
             balancer.tick();
@@ -276,9 +349,14 @@ final class RunDriver {
         if (run.members.aliveCount() == 0 && !run.over) {
             return RunSummary.WORKERS;
         }
+        if (run.live.isEmpty()
+                && placement.hasBacklog()
+                && run.members.alive().stream().anyMatch(run::isBarredFrom)) {
+            return "slots, which a run of higher priority has";
+        }
         Task parked = placement.firstParked();
         return parked == null
-                ? recovery.throttlingStore().orElseGet(() -> RunSummary.waitingFor(run))
+                ? recovery.awaitedStore().orElseGet(() -> RunSummary.waitingFor(run))
                 : "a worker (" + placement.whyParked(parked) + ")";
     }
 }

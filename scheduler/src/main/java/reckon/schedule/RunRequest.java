@@ -1,6 +1,7 @@
 package reckon.schedule;
 
 import java.util.List;
+import reckon.plan.Priority;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 
@@ -10,7 +11,12 @@ import reckon.plan.StagePlan;
  * @param agreed the items that the ledger has accepted for this execution
  * @param hasDeadline the host will end it at some time, so it needs no {@link Standstill#LIMIT}
  */
-public record RunRequest(StagePlan plan, RunSettings settings, List<RoundItem> agreed, boolean hasDeadline) {
+public record RunRequest(
+        StagePlan plan, RunSettings settings, List<RoundItem> agreed, boolean hasDeadline, Priority priority) {
+    public RunRequest(StagePlan plan, RunSettings settings, List<RoundItem> agreed, boolean hasDeadline) {
+        this(plan, settings, agreed, hasDeadline, Priority.NORMAL);
+    }
+
     public RunRequest(StagePlan plan, RunSettings settings, List<RoundItem> agreed) {
         this(plan, settings, agreed, false);
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import reckon.plan.Edge;
+import reckon.plan.Plural;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape.Spread;
 import reckon.schedule.AttemptView.State;
@@ -45,7 +46,7 @@ final class RunSummary {
         for (StageState stage : run.stages) {
             int redoing = stage.redoing();
             if (redoing > 0) {
-                return redoing + " tasks of " + stage + " whose output was lost";
+                return Plural.of(redoing, "task") + " of " + stage + " whose output was lost";
             }
         }
         return run.stages.stream()
@@ -53,7 +54,8 @@ final class RunSummary {
                 .max(Comparator.comparingDouble(stage -> stage.wanted * stage.stage.taskSeconds()))
                 .map(stage -> stage.isComplete()
                         ? "agreement on " + stage
-                        : stage.wanted + " of " + stage.tasks.size() + " tasks of " + stage + whereLast(stage))
+                        : (stage.tasks.size() == 1 ? "the task" : stage.wanted + " of " + stage.tasks.size() + " tasks")
+                                + " of " + stage + whereLast(stage))
                 .orElse(
                         run.stages.stream().anyMatch(stage -> stage.storing > 0)
                                 ? "the warehouse to take the last files"

@@ -6,4 +6,8 @@ import java.util.List;
 public record RunView(double progress, String waitingFor, List<StageView> stages, RunFigures figures) {
     /** @param redoing finished tasks whose output was lost and is needed */
     public record StageView(int id, String name, int tasks, int finished, int running, int redoing) {}
+
+    public RunView withWaitingFor(String other) {
+        return new RunView(progress, other, stages, figures);
+    }
 }

@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException.Kind;
+import reckon.plan.revise.Made;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
@@ -44,6 +46,12 @@ public final class Scheduler {
 
     private static final int REMEMBERED_ENDS = 1_000;
 
+    /** Of equal runs the one with the fewest attempts, so that a small run is not stuck behind a large one. */
+    private static final Comparator<RunDriver> FIRST_SERVED = Comparator.<RunDriver, Boolean>comparing(
+                    driver -> !driver.run.hasAllowance())
+            .thenComparing(driver -> driver.run.priority(), Comparator.reverseOrder())
+            .thenComparingInt(driver -> driver.run.live.size());
+
     /** A run that waits for workers, for its shape, or for the agreement on what it inherits. */
     private static final class Pending {
         final RunRequest request;
@@ -65,6 +73,7 @@ public final class Scheduler {
     private final Membership members;
     private final StrandedWorkers stranded;
     private final Introductions introductions;
+    private final Precedence precedence;
     private final long startMillis;
     private final Map<String, Pending> pending = new LinkedHashMap<>();
     private final Map<String, RunDriver> runs = new LinkedHashMap<>();
@@ -80,6 +89,7 @@ public final class Scheduler {
         this.members = new Membership(address, term, effects, new WorkerEvents());
         this.introductions = new Introductions(members, topology, nowMillis);
         this.stranded = new StrandedWorkers(members, effects, nowMillis);
+        this.precedence = new Precedence(members, address);
         this.startMillis = nowMillis;
         this.tickMillis = nowMillis;
         this.now = nowMillis;
@@ -112,7 +122,15 @@ public final class Scheduler {
 
         pending.put(request.name(), new Pending(request, legacy, now));
         beginPending();
+        precedence.tick(going(), now);
         dispatch(null);
+    }
+
+    /** A run is about to be planned. For a moment, lower runs leave it the processors that workers share with the leader. */
+    public void expect(Priority priority, long nowMillis) {
+        setTime(nowMillis);
+        precedence.expect(priority, now);
+        precedence.tick(going(), now);
     }
 
     /** The ledger's verdicts on a proposal, by the items' names. A rejected item is proposed again. */
@@ -127,6 +145,23 @@ public final class Scheduler {
             }
         }
         dispatch(null);
+    }
+
+    /**
+     * Stops an execution so that one with a revised plan can follow it, which inherits the stages that both plans share.
+     * False if it has finished, failed for anything but memory, or asked for a restart: then the plan must stay.
+     */
+    public boolean halt(String runId, int execution, long nowMillis) {
+        setTime(nowMillis);
+        return driver(runId)
+                .filter(driver -> driver.run.request.execution() == execution)
+                .map(RunDriver::halt)
+                .orElse(false);
+    }
+
+    /** Empty until the run has begun. It takes time in proportion to the stages. */
+    public Optional<Made> made(String runId) {
+        return driver(runId).map(RunDriver::made);
     }
 
     /** Stops a run in any state, and has the workers drop it. */
@@ -179,6 +214,7 @@ public final class Scheduler {
         }
         beginPending();
         going().forEach(RunDriver::tick);
+        precedence.tick(going(), now);
         dismissDrained();
         dispatch(null);
         if (going().stream().anyMatch(driver -> driver.placement().hasBacklog())) {
@@ -265,11 +301,10 @@ public final class Scheduler {
         }
     }
 
-    /** Each free slot goes to the run with the fewest attempts, so that a small run is not stuck behind a large one. */
     private void fill(Member member) {
         List<RunDriver> going = going();
         do {
-            going.sort(Comparator.comparingInt(driver -> driver.run.live.size()));
+            going.sort(FIRST_SERVED);
         } while (going.stream().anyMatch(driver -> driver.placement().giveOne(member)));
     }
 

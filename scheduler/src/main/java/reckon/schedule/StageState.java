@@ -22,6 +22,9 @@ final class StageState {
     /** Finished tasks without a holder. They run again only if their output is needed. */
     final Set<Task> lost = new LinkedHashSet<>();
 
+    /** Finished tasks of which no more than the durable edges are left. */
+    final Set<Task> partlyLost = new LinkedHashSet<>();
+
     /** The lowest goes first. */
     int rank;
     /** Its producers have finished, but for those of forward edges, which each task awaits alone. */
@@ -58,6 +61,10 @@ final class StageState {
 
     /** Of the finished tasks. */
     long inputRows;
+
+    long spilledBytes;
+    /** A task has made millions of rows for itself. */
+    boolean multiplies;
 
     StageState(Stage stage, StageShape shape) {
         this.id = stage.id();

@@ -2,6 +2,7 @@ package reckon.schedule;
 
 import java.util.HashMap;
 import java.util.Map;
+import reckon.plan.Plural;
 
 /**
  * Workers that some coordinator hears, but that have no session with the leader. If they are the majority, another
@@ -36,8 +37,8 @@ final class StrandedWorkers {
         if (heardMillis.size() > members.aliveCount()
                 && now - Math.max(offeredMillis, members.lastJoinMillis()) > PATIENCE_MILLIS) {
             offeredMillis = now;
-            effects.handOver(
-                    heardMillis.size() + " workers cannot reach this leader, and " + members.aliveCount() + " can");
+            effects.handOver(Plural.of(heardMillis.size(), "worker") + " cannot reach this leader, and "
+                    + members.aliveCount() + " can");
         }
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.night.FileRead;
 import reckon.protocol.Result;
 import reckon.schedule.policy.Cost;
 import reckon.schedule.policy.StageTimes;
@@ -17,8 +18,15 @@ final class Task {
 
     final StageState stage;
     final int index;
-    /** The machines that have all of its input files; null if it can run anywhere. */
-    final @Nullable List<String> machines;
+    /** The machines on which all of its input files were pinned; null if it can run anywhere. */
+    final @Nullable List<String> pinnedOn;
+
+    /** Those, and the machines whose {@link LateCopies} it may use. It does not change while the task is queued. */
+    @Nullable
+    List<String> machines;
+
+    /** What a late copy is held to. */
+    List<FileRead> voucher = List.of();
 
     /** That of the first attempt whose blocks counted. Later attempts only make the same blocks again. */
     @Nullable
@@ -75,7 +83,12 @@ final class Task {
     Task(StageState stage, int index, @Nullable List<String> machines) {
         this.stage = stage;
         this.index = index;
+        this.pinnedOn = machines;
         this.machines = machines;
+    }
+
+    boolean readsLateCopyOn(Member member) {
+        return pinnedOn != null && !pinnedOn.contains(member.info.machine());
     }
 
     Cost cost() {

@@ -55,7 +55,7 @@ class CollectorTest {
     @Test
     void aProducerSendsAgainWhenTheCollectorIsLost() {
         ScriptedWorker worker = among("a", "b", "self");
-        worker.order(new Order.Assign("run", 1, 0, 2, 0, true, List.of()));
+        worker.order(new Order.Assign("run", 1, 0, 2, 0, true, List.of(), null));
         worker.core.finished(worker.jobs.getFirst(), new TaskReport(0, List.of(), List.of(), List.of()), 1, 0);
         assertThat(worker.sent).containsExactly(new Sent("a", List.of(2)));
         worker.avoid("a");

@@ -44,7 +44,7 @@ class FoldingTest implements Fold.State {
     }
 
     private void assign(long attempt, int stage) {
-        worker.order(new Order.Assign("run", attempt, stage, 0, 0, true, List.of(new Order.Input(0, 100, null))));
+        worker.order(new Order.Assign("run", attempt, stage, 0, 0, true, List.of(new Order.Input(0, 100, null)), null));
     }
 
     private void endStep(Fold.Outcome outcome) {

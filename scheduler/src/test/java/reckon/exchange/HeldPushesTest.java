@@ -32,7 +32,7 @@ class HeldPushesTest {
 
     HeldPushesTest() {
         for (int task = 0; task < 3; task++) {
-            worker.order(new Order.Assign("run", task, 0, task, 0, true, List.of()));
+            worker.order(new Order.Assign("run", task, 0, task, 0, true, List.of(), null));
         }
     }
 

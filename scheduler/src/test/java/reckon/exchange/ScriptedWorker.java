@@ -5,6 +5,7 @@ import java.util.List;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
+import reckon.protocol.Report;
 import reckon.protocol.RunShape;
 import reckon.protocol.WorkerInfo;
 
@@ -48,6 +49,9 @@ final class ScriptedWorker implements WorkerEffects {
 
     /** The messages with blocks. */
     final List<Sent> sent = new ArrayList<>();
+
+    /** One for each message to the leader, but for heartbeats. */
+    final List<Report> reports = new ArrayList<>();
 
     long nowMillis;
     private long orders;
@@ -110,7 +114,11 @@ final class ScriptedWorker implements WorkerEffects {
     }
 
     @Override
-    public void send(String address, Message message) {}
+    public void send(String address, Message message) {
+        if (message instanceof Message.FromWorker up && !(up.report() instanceof Report.Heartbeat)) {
+            reports.add(up.report());
+        }
+    }
 
     @Override
     public void keepConnected(List<String> addresses) {}

@@ -66,7 +66,14 @@ class GridTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"128, 128, FLAT", "128, 2, FLAT", "500, 500, MIXED", "500, 100, GRID", "1000, 1000, GRID"})
+    @CsvSource({
+        "128, 128, FLAT",
+        "128, 2, FLAT",
+        "500, 500, MIXED",
+        "500, 100, GRID",
+        "1000, 1000, MIXED",
+        "2000, 2000, GRID"
+    })
     void theRosterChoosesTheTopology(int workers, int machines, Topology expected) {
         assertThat(Topology.AUTO.resolve(roster(workers, machines))).isEqualTo(expected);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reckon.plan.FileOutline;
+import reckon.plan.Span;
 import reckon.plan.TaskReport;
 
 /** {@code WireFormatTest} in the simulator has one message of every kind. */
@@ -27,10 +29,25 @@ class PackingTest {
                                     List.of(),
                                     List.of(
                                             new TaskReport.OutputFile("t", "x".repeat(1000), 1, 2),
-                                            new TaskReport.OutputFile("t", "y", 1, 2, -3L, -4, 5L)),
+                                            new TaskReport.OutputFile(
+                                                    "t",
+                                                    "y",
+                                                    1,
+                                                    2,
+                                                    -3L,
+                                                    -4,
+                                                    5L,
+                                                    "v",
+                                                    new FileOutline(
+                                                            "s",
+                                                            -1,
+                                                            2,
+                                                            List.of(3L),
+                                                            List.of(new Span("c", true, "a", "b"))))),
                                     List.of()),
                             new long[] {Long.MIN_VALUE, 63, 64, -64, -65},
                             new long[0],
+                            List.of(new Result.Peak(1, 2, 3)),
                             0,
                             true),
                     null));

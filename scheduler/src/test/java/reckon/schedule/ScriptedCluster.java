@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
@@ -81,7 +82,11 @@ final class ScriptedCluster implements Effects {
                 .map(each -> new Report.Active(
                         each.attempt(), each.assign().stage(), each.assign().task(), true, storingReport(each)))
                 .toList();
-        return List.of(new Report.Holding(request.name(), shape.id(), List.of(), active, null));
+        return List.of(new Report.Holding(request.name(), shape.id(), List.of(), active, null, List.of()));
+    }
+
+    void expect(Priority priority) {
+        scheduler.expect(priority, now);
     }
 
     void lose(String worker) {
@@ -102,7 +107,7 @@ final class ScriptedCluster implements Effects {
     }
 
     void start(Given attempt) {
-        report(attempt.worker(), new Report.Started(request.name(), attempt.attempt(), 0, 0));
+        report(attempt.worker(), new Report.Started(request.name(), attempt.attempt(), 0, 0, 0));
     }
 
     void store(Given attempt) {
@@ -132,7 +137,7 @@ final class ScriptedCluster implements Effects {
                 .mapToLong(_ -> Result.term(assign.task(), 0))
                 .toArray();
         var report = new TaskReport(0, List.of(), files, List.of());
-        return new Result(assign.attempt(), assign.stage(), assign.task(), 100, report, made, seen, 0, true);
+        return new Result(assign.attempt(), assign.stage(), assign.task(), 100, report, made, seen, List.of(), 0, true);
     }
 
     private void report(String worker, Report report) {

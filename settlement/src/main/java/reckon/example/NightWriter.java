@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -57,9 +58,12 @@ public final class NightWriter {
 
     public static Written write(Night night, Path folder, Format format, Share share) throws IOException {
         List<Night.File> files = night.files();
+        // The audit reads only first copies, so it can begin while the others are written.
         List<Night.File> mine = IntStream.range(0, files.size())
                 .filter(share::holds)
-                .mapToObj(files::get)
+                .boxed()
+                .sorted(Comparator.comparing(file -> Share.firstHolder(file, share.machines()) != share.machine()))
+                .map(files::get)
                 .toList();
         var next = new ConcurrentLinkedQueue<>(mine);
         IntStream.range(0, Runtime.getRuntime().availableProcessors())

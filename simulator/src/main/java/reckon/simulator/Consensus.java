@@ -1,13 +1,17 @@
 package reckon.simulator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
+import reckon.raft.Outcome;
 
 /**
  * Stands in for Raft: one log in front of the real {@link LedgerState}, which only a leader that reaches a majority can
@@ -15,6 +19,7 @@ import reckon.ledger.Reply;
  */
 final class Consensus {
     static final List<String> ADDRESSES = List.of("c0", "c1", "c2");
+    private static final Outcome UNKNOWN = new Outcome.Unknown("No majority answered");
     private static final int CORES = 2;
     private static final double COMMIT_SECONDS = 0.003;
     private static final double WATCH_SECONDS = 0.02;
@@ -25,8 +30,13 @@ final class Consensus {
     /** Sees each command of the current leader just before it would commit. */
     Consumer<Command> beforeCommit = _ -> {};
 
+    BooleanSupplier losesAnswer = () -> false;
+    BooleanSupplier turnsAway = () -> false;
+    int lostLedgers;
+
     private final Simulation simulation;
-    private final LedgerState ledger = new LedgerState();
+    private final Map<Long, LedgerView> lastViews = new HashMap<>();
+    private LedgerState ledger = new LedgerState();
     private @Nullable SimulatedCoordinator leader;
     private long term;
     private long index;
@@ -69,7 +79,8 @@ final class Consensus {
                 .toList();
         if (!candidates.isEmpty()) {
             leader = candidates.get(simulation.random.nextInt(candidates.size()));
-            leader.lead(++term);
+            endTerm();
+            leader.lead(term);
         }
     }
 
@@ -87,25 +98,56 @@ final class Consensus {
         return itsTerm < term && hasMajority(coordinator);
     }
 
-    void submit(SimulatedCoordinator from, long itsTerm, Command command, Consumer<Reply> then) {
+    /** The outcome can be unknown although the command counts. */
+    void submit(SimulatedCoordinator from, long itsTerm, Command command, Consumer<Outcome> then) {
         simulation.events.after(COMMIT_SECONDS, () -> {
             if (itsTerm == term) {
                 beforeCommit.accept(command);
             }
-            if (itsTerm == term && hasMajority(from)) {
+            if (itsTerm == term && turnsAway.getAsBoolean()) {
+                from.after(0, () -> then.accept(new Outcome.NotSubmitted("Too many commands are waiting")));
+            } else if (itsTerm == term && hasMajority(from)) {
                 Reply reply = apply(command);
-                from.after(COMMIT_SECONDS / 3, () -> then.accept(reply));
+                Outcome outcome = losesAnswer.getAsBoolean() ? UNKNOWN : new Outcome.Applied(reply);
+                from.after(COMMIT_SECONDS / 3, () -> {
+                    then.accept(outcome);
+                    if (!(command instanceof Command.NoOp)) {
+                        from.ledgerChanged(itsTerm);
+                    }
+                });
             } else if (itsTerm == term) {
                 simulation.events.after(WATCH_SECONDS, () -> submit(from, itsTerm, command, then));
-            } else if (command instanceof Command.Step && !(apply(command) instanceof Reply.Refused)) {
-                simulation.promises.checkLateStep(command);
+            } else {
+                if (command instanceof Command.Step && !(apply(command) instanceof Reply.Refused)) {
+                    simulation.promises.checkLateStep(command);
+                }
+                from.after(WATCH_SECONDS, () -> then.accept(UNKNOWN));
             }
         });
     }
 
+    /** All coordinators lose their disks, but those that led go on with what they remember. */
+    void loseLedger() {
+        endTerm();
+        leader = null;
+        ledger = new LedgerState();
+        ledger.apply(++index, term, new Command.Identify("rebuilt" + ++lostLedgers));
+    }
+
+    private void endTerm() {
+        lastViews.put(term++, ledger.snapshot());
+    }
+
+    /** A deposed leader has applied nothing since. */
+    LedgerView viewOf(long itsTerm) {
+        return lastViews.getOrDefault(itsTerm, ledger.view());
+    }
+
     private Reply apply(Command command) {
         simulation.promises.beforeApply(command, ledger.view());
-        return ledger.apply(++index, term, command);
+        Reply reply = ledger.apply(++index, term, command);
+        simulation.promises.checkLedger(ledger.view());
+        return reply;
     }
 
     LedgerView view() {

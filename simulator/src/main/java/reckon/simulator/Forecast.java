@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.protocol.Result;
@@ -120,28 +121,28 @@ public record Forecast(
         String text = String.format(
                 Locale.ROOT,
                 """
-                Simulated, from the planner's estimates of task times: %d nights on %d workers (%d machines),
+                Simulated, from the planner's estimates of task times: %s on %s (%s),
                 with %s failures a worker-hour.
                   best night      %.1f s
                   median          %.1f s
                   9 of 10 within  %.1f s
                   worst night     %.1f s
-                  machines lost   %d, on %d nights; at most %.1f%% of a night's work was redone
+                  machines lost   %d, on %s; at most %.1f%% of a night's work was redone
                 """,
-                nights.size(),
-                question.cluster().workers(),
-                question.cluster().machines(),
+                Plural.of(nights.size(), "night"),
+                Plural.of(question.cluster().workers(), "worker"),
+                Plural.of(question.cluster().machines(), "machine"),
                 question.failuresPerWorkerHour(),
                 secondsAt(0),
                 secondsAt(0.5),
                 secondsAt(0.9),
                 secondsAt(1),
                 nights.stream().mapToInt(Night::failures).sum(),
-                nights.stream().filter(night -> night.failures() > 0).count(),
+                Plural.of(nights.stream().filter(night -> night.failures() > 0).count(), "night"),
                 100 * nights.stream().mapToDouble(Night::redoneShare).max().orElseThrow());
         if (outlinedEdges > 0) {
-            text += "  only outlined   " + outlinedEdges
-                    + " wide exchanges, so recovery and stealing come out too cheap\n";
+            text += "  only outlined   " + Plural.of(outlinedEdges, "wide exchange")
+                    + ", so recovery and stealing come out too cheap\n";
         }
         if (Double.isFinite(question.deadlineSeconds())) {
             text += String.format(
@@ -152,7 +153,7 @@ public record Forecast(
         }
         return failed.isEmpty()
                 ? text
-                : text + "  not published   " + failed.size() + " nights, such as: "
+                : text + "  not published   " + Plural.of(failed.size(), "night") + ", such as: "
                         + failed.getFirst().error() + "\n";
     }
 }

@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Processors, and a network link and a disk, each of which does one thing at a time. */
@@ -42,6 +43,12 @@ final class Machine {
     boolean diskFull;
     boolean diskHangs;
     boolean lacksInput;
+
+    /** The paths of the files that it has though they were not pinned here. */
+    Predicate<String> hasLateCopy = _ -> false;
+
+    /** Those of them that have other bytes than the pinned copies. */
+    Predicate<String> lateCopyDiffers = _ -> false;
 
     Machine(String name, int cores, ClusterModel model) {
         this.name = name;

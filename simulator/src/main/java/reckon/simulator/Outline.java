@@ -70,7 +70,7 @@ final class Outline {
         int id = stages.size();
         newIds[stage.id()] = id;
         stages.add(stage);
-        double seconds = stage.taskSeconds();
+        double seconds = stage.taskSeconds() + outlinedBroadcastSeconds(stage);
         for (Edge edge : plan.edges()) {
             if (edge.producer() != stage.id()) {
                 continue;
@@ -78,15 +78,28 @@ final class Outline {
             long bytes = (long) (edge.bytes() * PACKED_SHARE);
             long blocks = blocks(plan, edge, workers);
             if (blocks > mostBlocks) {
-                int blocksEach = (int) (blocks / stage.tasks());
-                long copies = edge.routing() instanceof Edge.Routing.Broadcast ? blocksEach : 1;
-                seconds += HANDLINGS * overheads.exchangeSeconds(blocksEach, copies * bytes / stage.tasks());
+                if (!(edge.routing() instanceof Edge.Routing.Broadcast)) {
+                    seconds += HANDLINGS * overheads.exchangeSeconds(edge.partitions(), bytes / stage.tasks());
+                }
                 addBarrier(edge, id);
             } else {
                 edges.set(edge.id(), like(edge, edge.id(), id, edge.routing(), edge.partitions(), bytes));
             }
         }
         stages.set(id, new Stage(id, stage.name(), stage.tasks(), stage.splits(), stage.steps(), seconds));
+    }
+
+    /** Each worker takes all blocks once, and on average passes them on once. */
+    private double outlinedBroadcastSeconds(Stage reader) {
+        double seconds = 0;
+        for (int id : reader.receives()) {
+            Edge edge = plan.edges().get(id);
+            if (edge.routing() instanceof Edge.Routing.Broadcast && blocks(plan, edge, workers) > mostBlocks) {
+                int producers = plan.stages().get(edge.producer()).tasks();
+                seconds += 2 * overheads.exchangeSeconds(producers, (long) (edge.bytes() * PACKED_SHARE));
+            }
+        }
+        return seconds * Math.min(1, (double) workers / reader.tasks());
     }
 
     private void addBarrier(Edge edge, int producer) {

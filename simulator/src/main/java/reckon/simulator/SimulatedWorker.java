@@ -13,10 +13,12 @@ import reckon.exchange.WorkerEffects;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
+import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
+import reckon.protocol.Report;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.RunRequest;
 import reckon.simulator.SimulatedPage.Content;
@@ -26,6 +28,9 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     private static final double SYNC_SECONDS = 0.005;
     /** How soon a task notices that it is cancelled. */
     private static final double CANCEL_SECONDS = 0.05;
+
+    /** Of a scan task's time, what it takes to read and hash its files. */
+    private static final double HASHING_SHARE = 0.2;
 
     private static final String NO_SPACE = "No space left on device";
 
@@ -56,6 +61,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                 address,
                 simulation.model.slotsPerWorker(),
                 simulation.model.coresPerMachine(),
+                List.of(),
                 0,
                 0,
                 "",
@@ -145,33 +151,48 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     @Override
     public void execute(Job job) {
         Submission run = simulation.submissionOf(RunRequest.runIdOf(job.run()));
-        TaskModel.Input input = run.tasks.input(job, SimulatedFolds.of(job));
-        ReckonException failure = failureOf(job, input);
+        TaskModel tasks = run.tasksOf(job.run());
+        var copies = new SimulatedCopies(tasks.plan, machine);
+        TaskModel.Input input = tasks.input(job, SimulatedFolds.of(job));
+        ReckonException failure =
+                copies.refuses(job) ? new ReckonException(Kind.UNREADABLE, "The copy differs.") : failureOf(job, input);
         if (failure != null) {
             after(0.001, () -> core.failed(job, failure.kind(), failure.getMessage(), events.millis()));
             return;
         }
         long startMicros = events.micros();
-        double seconds = simulation.taskSeconds(run.tasks.plan.stages().get(job.stage()))
-                * (1 - run.tasks.foldingShare(job.stage(), input.foldedBytes()));
+        double seconds = simulation.taskSeconds(tasks.plan.stages().get(job.stage()))
+                * (1 - tasks.foldingShare(job.stage(), input.foldedBytes()));
         simulation.foldedBytes += input.foldedBytes();
         after(0, () -> simulation.onStart.accept(this, job));
         compute(
                 seconds,
                 job::isCancelled,
                 () -> proceed(job, 0, () -> {
-                    TaskReport report = run.tasks.execute(job, input, run.lastNumber(job.run()), store::put);
+                    TaskReport report = tasks.execute(
+                            job, input, copies.read(job.stage(), job.task()), run.lastNumber(job.run()), store::put);
                     proceed(job, machine.disk.pass(store.takeDiskBytes(), events.micros()), () -> {
                         long millis = (events.micros() - startMicros) / 1000;
                         simulation.workedSeconds += (events.micros() - startMicros) / 1e6;
-                        if (run.tasks.writes(job.stage())) {
+                        if (tasks.writes(job.stage())) {
                             core.computed(job, report.withFiles(List.of()), millis, events.millis());
-                            upload(job, run.tasks.writtenRows(job.stage()), () -> finish(job, report, millis));
+                            upload(job, tasks.writtenRows(job.stage()), () -> finish(job, report, millis));
                         } else {
                             finish(job, report, millis);
                         }
                     });
                 }));
+    }
+
+    @Override
+    public void examine(Order.AboutCopies question) {
+        StagePlan plan =
+                simulation.submissionOf(RunRequest.runIdOf(question.run())).tasksOf(question.run()).plan;
+        double seconds = question instanceof Order.Vouch vouch
+                ? HASHING_SHARE * simulation.meanSeconds(plan.stages().get(vouch.stage()))
+                : 0;
+        Report.InRun answer = new SimulatedCopies(plan, machine).answer(question);
+        after(0, () -> compute(seconds, () -> false, () -> core.examined(answer, events.millis())));
     }
 
     private void upload(Job job, long rows, Runnable stored) {
@@ -182,7 +203,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     }
 
     private void finish(Job job, TaskReport report, long millis) {
-        simulation.promises.stored(report.files());
+        simulation.store.stage(RunRequest.runIdOf(job.run()), report.files());
         core.finished(job, report, millis, events.millis());
         simulation.onFinish.accept(this, job);
     }
@@ -194,7 +215,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         if (machine.lacksInput
                 && simulation
                         .submissionOf(RunRequest.runIdOf(job.run()))
-                        .tasks
+                        .tasksOf(job.run())
                         .plan
                         .stages()
                         .get(job.stage())
@@ -237,7 +258,8 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     @Override
     public void fold(FoldStep step) {
-        TaskModel tasks = simulation.submissionOf(RunRequest.runIdOf(step.run())).tasks;
+        TaskModel tasks =
+                simulation.submissionOf(RunRequest.runIdOf(step.run())).tasksOf(step.run());
         List<Page> pages = tasks.folds(step.stage()).get(step.fold()).stream()
                 .flatMap(edge -> step.pages(edge).stream())
                 .toList();

@@ -13,10 +13,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import reckon.commit.Request;
 import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
+import reckon.ledger.Terms;
 import reckon.plan.ReckonException;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
@@ -34,6 +36,7 @@ final class Simulation {
     final Events events = new Events();
     final Network network;
     final Promises promises = new Promises(this);
+    final SimulatedWarehouse store = new SimulatedWarehouse(promises);
     final List<Machine> machines = new ArrayList<>();
     final ClusterModel model;
 
@@ -49,8 +52,11 @@ final class Simulation {
     Function<Job, @Nullable ReckonException> taskFailure = _ -> null;
     BiFunction<SimulatedWorker, Job, Upload> upload = (_, _) -> Upload.PROMPT;
     BiFunction<SimulatedWorker, FoldStep, SimulatedFolds.Fate> foldFate = (_, _) -> SimulatedFolds.Fate.ROOM;
+    BiFunction<SimulatedCoordinator, Request<?>, Passage> passage = (_, _) -> Passage.PROMPT;
     Consumer<String> log = _ -> {};
     double rejectedShare;
+    /** What the calendar has gained on the steady clock. */
+    long clockAheadMillis;
     /** Of every run, or 0. The scheduler only has to know that there is one, and nothing here enforces it. */
     long deadlineMillis;
     /** How often a client submits a failed key again. */
@@ -155,7 +161,11 @@ final class Simulation {
     }
 
     Submission submit(StagePlan plan, boolean drawsNumbers) {
-        var submission = new Submission("night" + byKey.size(), plan, drawsNumbers, events.seconds());
+        return submit(plan, drawsNumbers, TaskModel.SERIES, Terms.NORMAL);
+    }
+
+    Submission submit(StagePlan plan, boolean drawsNumbers, String series, Terms terms) {
+        var submission = new Submission("night" + byKey.size(), plan, drawsNumbers, series, terms, events.seconds());
         byKey.put(submission.key, submission);
         undecided++;
         int files = plan.sources().stream()
@@ -176,6 +186,11 @@ final class Simulation {
             return;
         }
         Run run = consensus.view().run(submission.key).orElse(null);
+        if (run != null && (run.state() == Run.State.VOID || run.state() == Run.State.PUBLISHED)) {
+            submission.isGivenUp = true;
+            undecided--;
+            return;
+        }
         boolean hasFailed = run != null && run.state() == Run.State.FAILED;
         if (run != null && hasFailed && !run.id().equals(failedRunId)) {
             submission.failures.add(run.result().error());
@@ -192,8 +207,11 @@ final class Simulation {
                     submission.drawsNumbers,
                     events.millis(),
                     deadlineMillis,
-                    new byte[0]);
-            leader.handle(() -> leader.admit(admit));
+                    new byte[0],
+                    submission.profile(),
+                    List.of(),
+                    submission.terms);
+            leader.handle(() -> leader.submit(admit));
         }
         events.after(CLIENT_SECONDS, () -> follow(submission, run != null && hasFailed ? run.id() : failedRunId));
     }

@@ -1,6 +1,7 @@
 package reckon.simulator;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -9,6 +10,8 @@ import reckon.exchange.Page;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
+import reckon.plan.night.FileRead;
+import reckon.plan.night.Scanned;
 import reckon.protocol.Result;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
@@ -40,9 +43,11 @@ final class TaskModel {
     final StagePlan plan;
     private final RunShape shape;
     private final boolean[] choices;
+    final String series;
     private final boolean drawsNumbers;
 
-    TaskModel(StagePlan plan, boolean drawsNumbers) {
+    TaskModel(StagePlan plan, boolean drawsNumbers, String series) {
+        this.series = series;
         this.drawsNumbers = drawsNumbers;
         this.plan = plan;
         this.shape = RunShape.of("", 0, List.of(), plan, Topology.FLAT);
@@ -86,6 +91,7 @@ final class TaskModel {
     private List<Integer> inputsInOrder(int stage) {
         return inputs(stage).stream()
                 .filter(edge -> folds(stage).stream().noneMatch(fold -> fold.contains(edge)))
+                .sorted(Comparator.comparingInt(this::label))
                 .toList();
     }
 
@@ -129,8 +135,8 @@ final class TaskModel {
      *
      * @param lastNumber where the series stood at admission; the last stage draws from it
      */
-    TaskReport execute(Job job, Input input, long lastNumber, Function<Content, Page> store) {
-        long value = input.value();
+    TaskReport execute(Job job, Input input, List<FileRead> reads, long lastNumber, Function<Content, Page> store) {
+        long value = input.value() + reads.stream().mapToLong(FileRead::crc).sum();
         List<TaskReport.Sent> sent = new ArrayList<>();
         for (int edge : shape.stages().get(job.stage()).outputs()) {
             EdgeShape edgeShape = shape.edges().get(edge);
@@ -149,7 +155,10 @@ final class TaskModel {
         var file = new TaskReport.OutputFile("t", Long.toString(job.attempt()), value, lastNumber);
         // Every scan task reads one row.
         long inputRows = plan.stages().get(job.stage()).splits().isEmpty() ? 0 : 1;
-        return new TaskReport(inputRows, sent, List.of(file), drawn(job));
+        List<Scanned> scans = reads.isEmpty()
+                ? List.of()
+                : List.of(new Scanned(plan.stages().get(job.stage()).source().orElseThrow(), reads));
+        return new TaskReport(inputRows, sent, List.of(file), drawn(job), scans, 0);
     }
 
     private List<TaskReport.Drawn> drawn(Job job) {
@@ -161,7 +170,7 @@ final class TaskModel {
         for (long ordinal = lowest; ordinal < lowest + NUMBERS_A_TASK; ordinal++) {
             digest += TaskReport.Drawn.digestOf(ordinal);
         }
-        return List.of(new TaskReport.Drawn(0, SERIES, NUMBERS_A_TASK, lowest, lowest + NUMBERS_A_TASK - 1, digest));
+        return List.of(new TaskReport.Drawn(0, series, NUMBERS_A_TASK, lowest, lowest + NUMBERS_A_TASK - 1, digest));
     }
 
     /** The value of every task as one machine would compute it, given the attempts that made the choices. */
@@ -202,8 +211,16 @@ final class TaskModel {
         return pages;
     }
 
+    /** Unlike its id, it is the same in a revised plan. */
+    private int label(int edge) {
+        int producer = shape.edges().get(edge).producer();
+        return (int) Result.term(
+                shape.stages().get(producer).outputs().indexOf(edge),
+                plan.stages().get(producer).name().hashCode());
+    }
+
     private long start(int stage, int task, long attempt) {
-        return Result.term(stage, Result.term(task, choices[stage] ? attempt : 0));
+        return Result.term(plan.stages().get(stage).name().hashCode(), Result.term(task, choices[stage] ? attempt : 0));
     }
 
     /** A page's share of a fold's sum. */
@@ -227,7 +244,8 @@ final class TaskModel {
         }
         List<Content> pages = new ArrayList<>(1);
         for (long left = bytes; left > 0; left -= PAGE_BYTES) {
-            pages.add(new Content(edge, producer, partition, pages.size(), value, (int) Math.min(left, PAGE_BYTES)));
+            pages.add(new Content(
+                    label(edge), producer, partition, pages.size(), value, (int) Math.min(left, PAGE_BYTES)));
         }
         return pages;
     }

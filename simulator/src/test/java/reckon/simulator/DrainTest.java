@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Edge.Mode;
 
 /** Workers get notice, and leave once the others have what they held. */
@@ -41,6 +42,36 @@ class DrainTest {
         // A streamed block that a reader asks for while it is on its way may be made again.
         assertThat(night.redoneShare()).isLessThanOrEqualTo(mode == Mode.STREAM ? 0.01 : 0);
         assertThat(night.seconds()).isLessThan(2 * settlement(mode).run().seconds());
+    }
+
+    /** The durable copy has only one of the two edges, so it cannot stand in for the worker that leaves. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTaskWithADurableEdgeStillHandsOverItsOtherEdge(boolean killsLeader) {
+        var plan = new PlanBuilder();
+        int producers = plan.stage(2 * MACHINES, 2);
+        int kept = plan.hash(producers, 2 * MACHINES, 100_000_000);
+        plan.mode = Mode.DURABLE;
+        plan.stage(2 * MACHINES, 1, kept, plan.hash(producers, 2 * MACHINES, 1_000_000));
+        Scenario night = new Scenario(CLUSTER, plan.build(), 1)
+                .at(2.8, s -> {
+                    if (killsLeader) {
+                        s.faults.kill(s.leader(), Faults.FOR_GOOD);
+                    }
+                })
+                .at(3.5, s -> drain(s, MACHINES / 3))
+                .run();
+        assertThat(night.redoneShare()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {5.9, 6.5})
+    void tasksThatFinishWhileTheirWorkersDrainAreHandedOverToo(double seconds) {
+        Scenario night = new Churn(MACHINES, 0)
+                .night(1, Faults.FOR_GOOD)
+                .at(seconds, s -> drain(s, MACHINES / 3))
+                .run();
+        assertThat(night.redoneShare()).isZero();
     }
 
     @Test

@@ -108,6 +108,14 @@ class GridExchangeTest {
     }
 
     @Test
+    void aBroadcastEntersEachMachineOfALongRowAboutOnce() {
+        var plan = new PlanBuilder();
+        plan.stage(256, 0.5, plan.broadcast(plan.stage(1, 0.5), 1_000_000));
+        var traffic = new Traffic(ClusterModel.of(64, 4, 1).withTasks(1, 0, 0), plan.build());
+        assertThat(traffic.bytesBetweenMachines).isBetween(63_000_000L, (64 + 16) * 1_000_000L);
+    }
+
+    @Test
     void pullsAfterALossGoThroughTheGridToo() {
         var night = new Scenario(SQUARE.withTopology(Topology.GRID), allToAll(Mode.KEEP, SMALL_BYTES), 1)
                 .at(0.8, s -> s.faults.kill(s.worker(9), Faults.FOR_GOOD, false));

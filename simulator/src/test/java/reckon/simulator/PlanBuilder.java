@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import reckon.plan.Edge;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -15,6 +17,8 @@ import reckon.plan.StagePlan;
 
 /** Makes plans that have a shape and sizes, but no operators beyond the folds that are asked for. */
 final class PlanBuilder {
+    Predicate<String> isSurveyed = _ -> true;
+
     private final List<Source> sources = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
     private final List<Edge> edges = new ArrayList<>();
@@ -55,7 +59,8 @@ final class PlanBuilder {
     /** @param copies on how many machines each file is; 0 for shared input */
     int scan(int tasks, double taskSeconds, int machines, int copies, int... inputs) {
         List<Source.PinnedFile> files = IntStream.range(0, tasks)
-                .mapToObj(file -> new Source.PinnedFile("f" + file, 1, "", 1, 1, holders(file, machines, copies)))
+                .mapToObj(file -> new Source.PinnedFile(
+                        "f" + file, 1, "", 1, 1, Lists.filter(holders(file, machines, copies), isSurveyed)))
                 .toList();
         var spec = new SourceSpec(SourceSpec.Format.PARQUET, List.of(), new TreeMap<>(), false);
         sources.add(new Source(spec, List.of(), files, new TreeMap<>()));
@@ -73,7 +78,7 @@ final class PlanBuilder {
         return add(first.tasks(), first.taskSeconds(), first.splits(), reads);
     }
 
-    private static List<String> holders(int file, int machines, int copies) {
+    static List<String> holders(int file, int machines, int copies) {
         var random = new SplittableRandom(file);
         return IntStream.concat(IntStream.of(file % machines), random.ints(0, machines))
                 .distinct()

@@ -3,6 +3,7 @@ package reckon.simulator;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reckon.ledger.Command;
@@ -13,6 +14,7 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.protocol.Message;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Report;
+import reckon.schedule.RunRequest;
 import reckon.simulator.Network.Packet;
 
 /** The checker has to catch what is planted for it. */
@@ -70,6 +72,12 @@ class PromisesTest {
             TaskReport report = storing.blocks().report();
             long value = report.sent().getFirst().digest();
             var file = new OutputFile("t", Long.toString(storing.attempt()), value, 0);
+            // The commit would notice that the file is not there.
+            writing.simulation
+                    .store
+                    .staging
+                    .computeIfAbsent(RunRequest.runIdOf(storing.run()), _ -> new HashSet<>())
+                    .add(file);
             var early =
                     new Report.Finished(storing.run(), storing.blocks().with(report.withFiles(List.of(file))), null);
             var forged = new Message.FromWorker(up.from(), up.term(), up.session(), up.sequence(), early);

@@ -6,8 +6,10 @@ import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.ledger.Terms;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.protocol.Topology;
@@ -27,6 +29,10 @@ final class RandomNight {
     private final SplittableRandom random;
     private final @Nullable RandomStreaming streaming;
     private final SplittableRandom outages;
+    private final long seed;
+    private @Nullable RandomStore store;
+    private @Nullable SplittableRandom turns;
+    private @Nullable SplittableRandom revisions;
     private int destroyed;
 
     RandomNight(long seed) {
@@ -48,6 +54,7 @@ final class RandomNight {
     }
 
     private RandomNight(long seed, Topology topology, boolean streams, int zones) {
+        this.seed = seed;
         random = new SplittableRandom(seed);
         outages = new SplittableRandom(~seed);
         int machines = random.nextInt(10) == 0 ? random.nextInt(9, 40) : random.nextInt(1, 9);
@@ -63,6 +70,78 @@ final class RandomNight {
             simulation.events.after(outages.nextInt(3) == 0 ? 0 : outages.nextDouble(STORM_SECONDS), this::strikeMany);
         }
         return this;
+    }
+
+    /** Adds runs, and makes some of all trials, gives them priorities, and deals them onto two series. */
+    RandomNight withTurns() {
+        turns = new SplittableRandom(seed ^ 0x7E45L).split();
+        var small = new PlanBuilder();
+        small.stage(2, 0.01);
+        if (store != null) {
+            store.higherRun = () ->
+                    submissions.add(simulation.submit(small.build(), true, TaskModel.SERIES, Terms.of(Priority.HIGH)));
+        }
+        return this;
+    }
+
+    private void submit(StagePlan plan, boolean drawsNumbers) {
+        submissions.add(submitted(revisions == null ? plan : RandomRevisions.withSinks(plan), drawsNumbers));
+        if (revisions != null) {
+            reviseLater(submissions.getLast(), revisions);
+        }
+    }
+
+    private Submission submitted(StagePlan plan, boolean drawsNumbers) {
+        if (turns == null) {
+            return simulation.submit(plan, drawsNumbers);
+        }
+        Terms terms = Terms.of(Priority.values()[turns.nextInt(Priority.values().length)]);
+        return simulation.submit(
+                plan,
+                drawsNumbers || turns.nextBoolean(),
+                turns.nextInt(4) == 0 ? "OTHER" : TaskModel.SERIES,
+                turns.nextInt(4) == 0 ? terms.asTrialAt(simulation.events.millis(), null) : terms);
+    }
+
+    /** Adds machines that join with copies of most files, of which a third differ. They have numbers of their own. */
+    RandomNight withLateCopies() {
+        var dice = new SplittableRandom(seed ^ 0xC0B1E5L).split();
+        for (int left = dice.nextInt(1, 4); left > 0; left--) {
+            long salt = dice.nextLong();
+            simulation.events.after(dice.nextDouble(STORM_SECONDS / 2), () -> {
+                simulation.addMachine();
+                Machine late = simulation.machines.getLast();
+                late.hasLateCopy = path -> new SplittableRandom(salt + path.hashCode()).nextInt(4) > 0;
+                late.lateCopyDiffers = path -> new SplittableRandom(salt + path.hashCode()).nextInt(4) == 1;
+            });
+        }
+        return this;
+    }
+
+    RandomNight withFaultyStore() {
+        store = new RandomStore(seed, simulation, faults);
+        store.strikeWithin(STORM_SECONDS + LONGEST_FAULT_SECONDS);
+        return this;
+    }
+
+    /** Each run is revised up to five times, at any moment. That too has numbers of its own. */
+    RandomNight withRevisions() {
+        revisions = new SplittableRandom(31 * seed + 7);
+        return this;
+    }
+
+    private void reviseLater(Submission run, SplittableRandom dice) {
+        for (int left = 5; left > 0; left--) {
+            simulation.events.after(Math.pow(10, dice.nextDouble(-1, 1)), () -> {
+                SimulatedCoordinator leader = simulation.consensus.leader();
+                if (leader != null) {
+                    leader.revise(
+                            run,
+                            old -> RandomRevisions.revised(
+                                    old, List.of(dice.nextInt(old.stages().size() + 1)), dice));
+                }
+            });
+        }
     }
 
     private void strikeMany() {
@@ -102,7 +181,10 @@ final class RandomNight {
         for (int run = random.nextInt(1, 4); run > 0; run--) {
             StagePlan plan = plan();
             boolean drawsNumbers = random.nextBoolean();
-            simulation.events.after(random.nextDouble(3), () -> submissions.add(simulation.submit(plan, drawsNumbers)));
+            simulation.events.after(random.nextDouble(3), () -> submit(plan, drawsNumbers));
+            if (turns != null && turns.nextBoolean()) {
+                simulation.events.after(turns.nextDouble(STORM_SECONDS), () -> submit(plan, true));
+            }
         }
         for (int fault = random.nextInt(1, 12); fault > 0; fault--) {
             simulation.events.after(random.nextDouble(STORM_SECONDS), this::strike);
@@ -111,19 +193,34 @@ final class RandomNight {
             streaming.strikeWithin(STORM_SECONDS, LONGEST_FAULT_SECONDS);
         }
         simulation.events.runUntil(() -> false, STORM_SECONDS + LONGEST_FAULT_SECONDS);
-        if (!simulation.finish(300) || !submissions.stream().allMatch(Submission::isPublished)) {
+        if (!simulation.finish(300) || !submissions.stream().allMatch(this::hasEndedWell)) {
             throw new BrokenPromise("Not published after the faults stopped: " + describe());
         }
         if (!submissions.stream().flatMap(run -> run.failures.stream()).allMatch(this::isExcused)) {
             throw new BrokenPromise("A run failed without need: " + describe());
         }
+        if (store != null) {
+            store.checkAllIsSettled();
+        }
         simulation.checkScratchIsCollected();
         return this;
+    }
+
+    private boolean hasEndedWell(Submission run) {
+        return run.isPublished()
+                || (run.isGivenUp
+                        && store != null
+                        && (store.hasFired("void " + run.key)
+                                || (store.hasFired("staging is lost") && store.hasFired("the ledger is lost"))));
     }
 
     /** Of the causes for which a run may fail, no fault here lasts long enough for any but these. */
     private boolean isExcused(String failure) {
         return failure.endsWith("after 5 failures: hiccup")
+                || (store != null
+                        && (failure.contains("not in the warehouse's staging")
+                                || failure.contains("A staged file is gone"))
+                        && store.hasFired("staging is lost"))
                 || (failure.contains("The disk of every worker is full")
                         && simulation.machines.stream()
                                 .allMatch(machine -> machine.destroyed
@@ -208,11 +305,11 @@ final class RandomNight {
 
     private void strike() {
         List<SimulatedWorker> workers = simulation.workers();
-        if (workers.isEmpty()) {
+        SimulatedCoordinator leader = simulation.consensus.leader();
+        if (workers.isEmpty() || leader == null) {
             return;
         }
         SimulatedWorker worker = pick(workers);
-        SimulatedCoordinator leader = simulation.consensus.leader();
         Machine other = random.nextInt(3) == 0 ? leader.machine : pick(workers).machine;
         double seconds = random.nextDouble(0.05, LONGEST_FAULT_SECONDS);
         switch (random.nextInt(15)) {

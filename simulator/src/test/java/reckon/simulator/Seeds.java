@@ -9,7 +9,7 @@ import reckon.protocol.Topology;
 
 /**
  * Runs the random nights from one seed up to another, in a topology if one is named, and prints what went wrong and why
- * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming} and the outages.
+ * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming}, the outages and {@link RandomStore}.
  */
 final class Seeds {
     private Seeds() {}
@@ -26,12 +26,20 @@ final class Seeds {
                     try {
                         RandomNight night = (streams
                                         ? RandomNight.ofOutages(seed, topology)
+                                                .withFaultyStore()
+                                                .withTurns()
+                                                .withLateCopies()
                                         : new RandomNight(seed, topology, false))
                                 .run();
                         counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
+                        counts.merge("preemptions", (long) night.simulation.promises.preemptions.size(), Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {
-                            counts.merge("keys published", 1L, Long::sum);
+                            if (run.isGivenUp) {
+                                counts.merge("keys given up by the operator", 1L, Long::sum);
+                                continue;
+                            }
+                            counts.merge(run.terms.isTrial() ? "trials tried" : "keys published", 1L, Long::sum);
                             String time = "published in under %3d s"
                                     .formatted(Long.highestOneBit((long) run.seconds | 4) * 2);
                             counts.merge(time, 1L, Long::sum);

@@ -84,6 +84,17 @@ class StreamingTest {
     }
 
     @Test
+    void theReadersOfDurableBlocksDoNotWaitForTheirProducersUpload() {
+        var plan = new PlanBuilder();
+        plan.mode = Edge.Mode.DURABLE;
+        int first = plan.stage(4, 0.1);
+        plan.writes(first).writes(plan.stage(4, 0.1, plan.hash(first, 4, 1_000_000)));
+        var night = new Scenario(ClusterModel.of(4, 1, 1), plan.build(), 1);
+        night.simulation.upload = (_, _) -> new Upload(5, false);
+        assertThat(night.run().seconds()).isBetween(5.0, 7.0);
+    }
+
+    @Test
     void durableBlocksThatAreDamagedDuringTheUploadAreMadeAgainAtOnce() {
         var plan = new PlanBuilder();
         plan.mode = Edge.Mode.DURABLE;

@@ -3,7 +3,9 @@ package reckon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
@@ -84,6 +86,38 @@ class WaitingTest {
         assertThat(night.seconds()).isBetween(600.0, 620.0);
         assertThat(views.getFirst().waitingFor()).contains("the store", "SlowDown");
         assertThat(night.timeline()).hasSizeLessThan(32 + 24 + 80);
+    }
+
+    @Test
+    void anUnreachableStoreCostsOnlyItsOutage() {
+        Scenario night = night(exchange(0));
+        night.simulation.taskFailure = _ -> new ReckonException(Kind.UNREACHABLE, "Connection refused");
+        night.at(600, s -> s.simulation.taskFailure = _ -> null);
+        List<RunView> views = viewAt(night, 300);
+        assertThat(night.runFor(HOUR).seconds()).isBetween(600.0, 630.0);
+        assertThat(views.getFirst().waitingFor()).isEqualTo("the store, which cannot be reached (Connection refused)");
+    }
+
+    @Test
+    void aStoreThatNeverReturnsFailsTheRunByName() {
+        Scenario night = night(exchange(0));
+        night.simulation.taskFailure = _ -> new ReckonException(Kind.UNREACHABLE, "Connection refused");
+        assertThat(failureAfterAnHour(night)).contains("the store", "Connection refused");
+    }
+
+    @Test
+    void oneMachineThatCannotReachTheStoreHoldsNothing() {
+        Scenario night = night(exchange(0));
+        Set<Long> cutOff = new HashSet<>();
+        night.simulation.onStart = (worker, job) -> {
+            if (worker.machine.equals(night.machine(3))) {
+                cutOff.add(job.attempt());
+            }
+        };
+        night.simulation.taskFailure =
+                job -> cutOff.contains(job.attempt()) ? new ReckonException(Kind.UNREACHABLE, "No route") : null;
+        assertThat(night.runFor(HOUR).seconds()).isLessThan(30);
+        assertThat(cutOff).isNotEmpty();
     }
 
     @Test

@@ -27,8 +27,19 @@ class WireFormatTest {
         var hanging = new Simulation(ClusterModel.of(1, 1, 1), 1);
         hanging.machines.getFirst().slowness = Machine.HANGING;
         hanging.network.tap = checking(unseen);
+        hanging.onStart = (_, job) -> job.noteMultiplied();
         hanging.submit(plan.build(), false);
         hanging.finish(100);
+        var pair = new PlanBuilder();
+        pair.stage(2, 0.1, pair.hash(pair.stage(2, 0.1), 2, 4_000_000));
+        var slow = new Simulation(ClusterModel.of(2, 1, 1), 1);
+        slow.machines.getFirst().in.bytesPerSecond = 1e6;
+        slow.network.tap = checking(unseen);
+        slow.submit(pair.build(), false);
+        slow.finish(100);
+        Scenario late = LateCopiesTest.withAThirdLate(1, true);
+        late.simulation.network.tap = checking(unseen);
+        late.run();
         for (long seed = 0; seed < 400 && !unseen.isEmpty(); seed++) {
             var night = new RandomNight(seed, seed % 2 == 0 ? Topology.FLAT : Topology.GRID);
             night.simulation.network.tap = checking(unseen);

@@ -127,11 +127,6 @@ public final class Databases {
 
     private Databases() {}
 
-    /** A database that can touch no file. */
-    public static Connection open() throws SQLException {
-        return open(Settings.reading(List.of()));
-    }
-
     public static Connection open(Settings settings) throws SQLException {
         return open(settings, List.of());
     }

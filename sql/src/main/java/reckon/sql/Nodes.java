@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ContainerNode;
 
 /** Reads the JSON in which DuckDB describes queries. It leaves out fields that have their default value. */
 public final class Nodes {
@@ -52,6 +53,10 @@ public final class Nodes {
         if (node.isObject()) {
             objects.add(node);
         }
-        node.forEach(child -> collect(child, objects));
+        for (JsonNode child : node) {
+            if (child instanceof ContainerNode) {
+                collect(child, objects);
+            }
+        }
     }
 }

@@ -3,11 +3,13 @@ package reckon.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -22,18 +24,14 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}.
- *
- * @param querySeconds how long a query for values may run; 0 for as long as it takes
- */
-public record Session(Connection connection, int querySeconds) implements AutoCloseable {
+/** Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}. Used by one thread. */
+public final class Session implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
     private static final IdleDatabases IDLE = new IdleDatabases();
     private static final IdleDatabases IDLE_STRICT = new IdleDatabases(StrictCasts::register);
 
     /** How DuckDB writes a DOUBLE that JSON has no number for. Inside a string the quote would be escaped. */
-    private static final Pattern NOT_FINITE = Pattern.compile("(?<=\"value\":)-?(NAN|INF|Infinity|NaN)");
+    private static final Pattern NOT_FINITE = Pattern.compile("\"value\":(-?(?:NAN|INF|Infinity|NaN))");
     /** DuckDB bounds the depth of what it writes. */
     private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
@@ -42,8 +40,34 @@ public record Session(Connection connection, int querySeconds) implements AutoCl
                     .build())
             .build();
 
+    private final Connection connection;
+    private final int querySeconds;
+
+    /** By their text. Parsing the query around a call would take twice as long as the call. */
+    private final Map<String, PreparedStatement> serializers = new HashMap<>();
+
+    private final Map<String, SideSessions.Question<JsonNode>> parsedAhead = new HashMap<>();
+
+    private interface Query {
+        ResultSet run() throws SQLException;
+    }
+
     public Session(Connection connection) {
         this(connection, 0);
+    }
+
+    /** @param querySeconds how long a query for values may run; 0 for as long as it takes */
+    public Session(Connection connection, int querySeconds) {
+        this.connection = connection;
+        this.querySeconds = querySeconds;
+    }
+
+    public Connection connection() {
+        return connection;
+    }
+
+    public int querySeconds() {
+        return querySeconds;
     }
 
     /**
@@ -91,20 +115,24 @@ public record Session(Connection connection, int querySeconds) implements AutoCl
     /** The first column of every row, as text. */
     public List<@Nullable String> column(String sql) {
         try (Statement statement = connection.createStatement()) {
-            statement.setQueryTimeout(querySeconds);
-            PlanningThread.whenAbandoned(() -> cancel(statement));
-            List<@Nullable String> values = new ArrayList<>();
-            try (ResultSet rows = statement.executeQuery(sql)) {
-                while (rows.next()) {
-                    values.add(rows.getString(1));
-                }
-            }
-            return values;
-        } catch (SQLTimeoutException _) {
-            throw new Refusal("binding the statement or computing a constant takes more than " + querySeconds + " s");
+            return column(statement, () -> statement.executeQuery(sql));
         } catch (SQLException e) {
             throw refusal(e);
         }
+    }
+
+    private List<@Nullable String> column(Statement statement, Query query) throws SQLException {
+        statement.setQueryTimeout(querySeconds);
+        PlanningThread.whenAbandoned(() -> cancel(statement));
+        List<@Nullable String> values = new ArrayList<>();
+        try (ResultSet rows = query.run()) {
+            while (rows.next()) {
+                values.add(rows.getString(1));
+            }
+        } catch (SQLTimeoutException _) {
+            throw new Refusal("binding the statement or computing a constant takes more than " + querySeconds + " s");
+        }
+        return values;
     }
 
     private static void cancel(Statement statement) {
@@ -121,19 +149,23 @@ public record Session(Connection connection, int querySeconds) implements AutoCl
 
     /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
     public JsonNode plan(String query, int line) {
-        return serialized("json_serialize_plan(" + Sql.literal(query) + ", optimize := false)", query, line)
+        return serialized("json_serialize_plan($1::VARCHAR, optimize := false)", query, line)
                 .at("/plans/0");
     }
 
     public JsonNode syntaxTree(String query, int line) {
-        return serialized("json_serialize_sql(" + Sql.literal(query) + ")", query, line);
+        SideSessions.Question<JsonNode> asked = parsedAhead.remove(query);
+        JsonNode early = asked == null ? null : asked.answer();
+        return early != null ? early : serialized("json_serialize_sql($1::VARCHAR)", query, line);
+    }
+
+    /** Begins what the next call of {@link #syntaxTree} for this text would do. A mistake is left for that call. */
+    public void parseAhead(String query, SideSessions side) {
+        parsedAhead.computeIfAbsent(query, _ -> side.ask(other -> other.syntaxTree(query, 0)));
     }
 
     private JsonNode serialized(String call, String query, int line) {
-        long limit = Limits.PLAN_BYTES + Limits.PLAN_BYTES_PER_CHARACTER * query.length();
-        String text = column("SELECT CASE WHEN strlen(tree) <= " + limit + " THEN tree END FROM (SELECT coalesce("
-                        + call + ", '') AS tree)")
-                .getFirst();
+        String text = textOf(call, query);
         if (text == null) {
             throw Limits.tooLarge(line);
         }
@@ -142,7 +174,7 @@ public record Session(Connection connection, int querySeconds) implements AutoCl
                     line,
                     "the statement has a constant that is not text or a number, such as a BIT string, which is not supported");
         }
-        JsonNode reply = JSON.readTree(NOT_FINITE.matcher(text).replaceAll(number -> '"' + number.group() + '"'));
+        JsonNode reply = JSON.readTree(NOT_FINITE.matcher(text).replaceAll("\"value\":\"$1\""));
         if (reply.path("error").asBoolean(false)) {
             String before = before(query, reply.path("position").asInt(0));
             throw new Refusal(
@@ -150,6 +182,29 @@ public record Session(Connection connection, int querySeconds) implements AutoCl
                     oneLine(reply.path("error_message").asString("")));
         }
         return reply;
+    }
+
+    /** Null if it is too large. */
+    private @Nullable String textOf(String call, String query) {
+        try {
+            PreparedStatement statement = serializer(call);
+            statement.setString(1, query);
+            statement.setLong(2, Limits.PLAN_BYTES + Limits.PLAN_BYTES_PER_CHARACTER * query.length());
+            return column(statement, statement::executeQuery).getFirst();
+        } catch (SQLException e) {
+            throw refusal(e);
+        }
+    }
+
+    /** The driver closes a statement that has failed, and all of them with their connection. */
+    private PreparedStatement serializer(String call) throws SQLException {
+        PreparedStatement statement = serializers.get(call);
+        if (statement == null || statement.isClosed()) {
+            statement = connection.prepareStatement("SELECT CASE WHEN strlen(tree) <= $2::BIGINT THEN tree END"
+                    + " FROM (SELECT coalesce(" + call + ", '') AS tree)");
+            serializers.put(call, statement);
+        }
+        return statement;
     }
 
     /** DuckDB counts positions in bytes. */

@@ -100,7 +100,7 @@ class IndexTest {
         Histories histories =
                 new Histories(name -> new IndexHistory(name, columns, nights, null, List.of()), Waivers.NONE);
         List<Source.Field> fields =
-                List.of(new Source.Field("key_1", Type.BIGINT, 0), new Source.Field(Claims.ID, Type.BIGINT, 0));
+                List.of(new Source.Field("key_1", Type.BIGINT, 0), new Source.Field(Claims.HOLDER, Type.VARCHAR, 0));
 
         Pipeline pipeline = Binder.bind(
                 "night.sql",
@@ -111,7 +111,7 @@ class IndexTest {
 
         assertThat(pipeline.sources())
                 .singleElement()
-                .satisfies(source -> assertThat(source.spec().globs()).hasSize(2500));
+                .satisfies(source -> assertThat(source.spec().readsClaims()).isTrue());
     }
 
     @Test

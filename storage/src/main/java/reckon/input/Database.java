@@ -11,14 +11,23 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
+import reckon.input.store.Scratch;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Databases;
+import reckon.sql.IdleDatabases;
 import reckon.sql.Types;
 
 /** DuckDB for admission's small questions. Plain Parquet raises none, so it starts at the first. Thread-safe. */
 public final class Database implements AutoCloseable {
+    private static final IdleDatabases IDLE = new IdleDatabases();
+
+    private interface Question<T> {
+        T ask(Connection own) throws SQLException;
+    }
+
     private final Databases.Settings settings;
+    private final boolean borrows;
     private final Map<String, Type> types = new ConcurrentHashMap<>();
     private @Nullable DuckDBConnection connection;
 
@@ -27,13 +36,41 @@ public final class Database implements AutoCloseable {
     }
 
     public Database(Databases.Settings settings) {
+        this(settings, false);
+    }
+
+    private Database(Databases.Settings settings, boolean borrows) {
         this.settings = settings;
+        this.borrows = borrows;
+    }
+
+    /** For a few questions, which would not repay the start of a database. It may read the scratch folder. */
+    public static Database borrowed() {
+        return new Database(Databases.Settings.reading(List.of(Scratch.FOLDER)), true);
     }
 
     /** Every row of the result as text, with the empty text for NULL. */
     public List<List<String>> rows(String sql) {
-        try (Connection own = connect();
-                Statement statement = own.createStatement()) {
+        return answer(own -> rows(own, sql));
+    }
+
+    private <T> T answer(Question<T> question) {
+        try {
+            if (borrows) {
+                try (IdleDatabases.Loan loan = IDLE.borrow(settings)) {
+                    return question.ask(loan.connection());
+                }
+            }
+            try (Connection own = connect()) {
+                return question.ask(own);
+            }
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    private static List<List<String>> rows(Connection own, String sql) throws SQLException {
+        try (Statement statement = own.createStatement()) {
             List<List<String>> rows = new ArrayList<>();
             if (statement.execute(sql)) {
                 try (ResultSet result = statement.getResultSet()) {
@@ -43,8 +80,6 @@ public final class Database implements AutoCloseable {
                 }
             }
             return rows;
-        } catch (SQLException e) {
-            throw failure(e);
         }
     }
 
@@ -66,11 +101,7 @@ public final class Database implements AutoCloseable {
     }
 
     private Type parse(String text) {
-        try (Connection own = connect()) {
-            return Types.parse(own, text);
-        } catch (SQLException e) {
-            throw failure(e);
-        }
+        return answer(own -> Types.parse(own, text));
     }
 
     private static ReckonException failure(SQLException e) {

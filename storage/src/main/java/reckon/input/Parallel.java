@@ -8,8 +8,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import reckon.plan.ReckonException;
 
 /** Blocking calls side by side. They enter native code, so they get platform threads. */
@@ -35,6 +37,15 @@ public final class Parallel {
             futures.forEach(future -> future.cancel(false));
             pool.close();
         }
+    }
+
+    /** For many short calls: each thread gets one slice, of at least so many items. */
+    public static <T> void inSlices(List<T> items, int threads, int least, Consumer<List<T>> call) {
+        int size = Math.max(least, Math.ceilDiv(items.size(), threads));
+        var _ = map(items.stream().gather(Gatherers.windowFixed(size)).toList(), threads, slice -> {
+            call.accept(slice);
+            return slice;
+        });
     }
 
     /** Starts one call, on a thread of its own. */

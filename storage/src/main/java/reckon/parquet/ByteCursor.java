@@ -13,7 +13,7 @@ class ByteCursor {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     final byte[] bytes;
-    final int end;
+    int end;
     int position;
 
     ByteCursor(byte[] bytes, int position, int end) {

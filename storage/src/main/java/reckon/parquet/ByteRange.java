@@ -29,6 +29,21 @@ public record ByteRange(long start, long end) {
         return merged;
     }
 
+    /** Its parts that none of those ranges has. */
+    public List<ByteRange> without(List<ByteRange> others) {
+        List<ByteRange> parts = new ArrayList<>();
+        long at = start;
+        for (ByteRange other : others.stream()
+                .sorted(Comparator.comparingLong(ByteRange::start))
+                .toList()) {
+            parts.add(new ByteRange(at, Math.min(end, other.start)));
+            at = Math.max(at, other.end);
+        }
+        parts.add(new ByteRange(at, end));
+        parts.removeIf(part -> part.length() <= 0);
+        return parts;
+    }
+
     public long length() {
         return end - start;
     }

@@ -5,6 +5,7 @@ import static reckon.parquet.ByteCursor.intAt;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Memory;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 
 /** Text and blobs. They stay codes into the file's dictionary unless a batch also meets a page without one. */
@@ -28,6 +29,7 @@ final class ByteValues implements Values {
     /** Of the values that were passed in this page, those whose length was not the expected one. */
     private int surprises;
 
+    private Scratch scratch = Scratch.NONE;
     private int capacity;
     private int[] codes = NONE;
     /** The values before this one are in {@link #data}, and those from it on are still codes. */
@@ -67,8 +69,7 @@ final class ByteValues implements Values {
         return words;
     }
 
-    @Override
-    public void setPlain(ByteCursor values, int count) {
+    private void begin(ByteCursor values, int count) {
         page = values;
         pageIndex = 0;
         int bytes = values.end - values.position;
@@ -77,7 +78,8 @@ final class ByteValues implements Values {
     }
 
     @Override
-    public void start(int rows) {
+    public void start(int rows, Scratch lender) {
+        scratch = lender;
         capacity = rows;
         codes = NONE;
         offsets = NONE;
@@ -87,29 +89,46 @@ final class ByteValues implements Values {
     }
 
     @Override
-    public void addCoded(Runs runs, int[] indexes, int count) {
+    public void addCoded(Runs runs, Picks picks) {
         if (codes.length == 0) {
-            codes = new int[capacity];
+            codes = scratch.ints(capacity);
         }
-        runs.gather(indexes, count, codes, added);
-        Values.checkCodes(codes, added, added + count, wordCount);
-        added += count;
+        runs.gather(picks, codes, added);
+        Values.checkCodes(codes, added, added + picks.count(), wordCount);
+        added += picks.count();
     }
 
     @Override
-    public void addPlain(int[] indexes, int count) {
+    public void addPlain(DataPage source, Picks picks) {
+        if (!page.equals(source.plain())) {
+            begin(source.plain(), source.values());
+        }
         spellCodes();
+        if (picks.areDense() && picks.first() == pageIndex) {
+            appendNext(picks.count());
+            added = spelled;
+            return;
+        }
         int[] starts = workspace.codes(STRIDE + 1);
-        for (int done = 0; done < count; ) {
+        for (int done = picks.from(); done < picks.to(); ) {
             int first = pageIndex;
-            pageIndex = Math.min(first + STRIDE, indexes[count - 1] + 1);
+            pageIndex = Math.min(first + STRIDE, picks.last() + 1);
             int length = pageIndex - first;
             int end = surprises * VALUES_A_SURPRISE <= first ? guess(starts, length) : follow(starts, length);
             page.take(end < 0 ? -1 : end - page.position);
             starts[length] = end;
-            done = appendFound(indexes, done, count, starts, first);
+            done = appendFound(picks.rows(), done, picks.to(), starts, first - picks.shift(), length);
         }
         added = spelled;
+    }
+
+    /** One value is copied while the next one's length is on its way. */
+    private void appendNext(int count) {
+        for (int i = 0; i < count; i++) {
+            int length = page.littleEndianInt();
+            append(page.bytes, page.take(length), length);
+        }
+        pageIndex += count;
     }
 
     /** Lists where the next values start, and returns where they end, or a negative number. */
@@ -147,11 +166,11 @@ final class ByteValues implements Values {
         return position;
     }
 
-    private int appendFound(int[] indexes, int from, int count, int[] starts, int first) {
+    private int appendFound(int[] rows, int from, int to, int[] starts, int firstRow, int found) {
         int i = from;
-        for (; i < count && indexes[i] < pageIndex; i++) {
-            int start = starts[indexes[i] - first] + Integer.BYTES;
-            append(page.bytes, start, starts[indexes[i] - first + 1] - start);
+        for (; i < to && rows[i] - firstRow < found; i++) {
+            int start = starts[rows[i] - firstRow] + Integer.BYTES;
+            append(page.bytes, start, starts[rows[i] - firstRow + 1] - start);
         }
         return i;
     }
@@ -159,7 +178,10 @@ final class ByteValues implements Values {
     private void spellCodes() {
         if (offsets.length == 0) {
             offsets = new int[capacity + 1];
-            data = new byte[(int) Math.min(4 << 20, (long) capacity * expectedBytesAValue + Memory.SHORT_COPY_BYTES)];
+            data = new byte
+                    [(int) Math.min(
+                            4 << 20,
+                            (long) (capacity + capacity / 16) * expectedBytesAValue + Memory.SHORT_COPY_BYTES)];
         }
         int[] wordOffsets = words.offsets();
         while (spelled < added) {

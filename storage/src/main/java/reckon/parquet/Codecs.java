@@ -12,7 +12,7 @@ import java.util.zip.GZIPInputStream;
 final class Codecs {
     static final int UNCOMPRESSED = 0;
 
-    private static final int SNAPPY = 1;
+    static final int SNAPPY = 1;
     private static final int GZIP = 2;
     private static final int LZ4_HADOOP = 5;
     private static final int ZSTD = 6;
@@ -55,8 +55,16 @@ final class Codecs {
                 }
             };
         } catch (IOException | RuntimeException e) {
-            throw new MalformedParquetException("a page cannot be decompressed: " + e.getMessage(), e);
+            throw failure(e);
         }
+        requireSize(produced, length);
+    }
+
+    static MalformedParquetException failure(Exception cause) {
+        return new MalformedParquetException("a page cannot be decompressed: " + cause.getMessage(), cause);
+    }
+
+    static void requireSize(int produced, int length) {
         if (produced != length) {
             throw new MalformedParquetException("a page does not have the size that its header gives");
         }

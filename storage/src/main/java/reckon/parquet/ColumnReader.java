@@ -1,10 +1,14 @@
 package reckon.parquet;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.RowFilter;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.parquet.ParquetColumn.Flat;
 import reckon.parquet.ParquetColumn.Stored;
@@ -13,6 +17,9 @@ import reckon.plan.Type;
 
 /** Reads one flat column of one row group, forwards, at the rows that are asked for. */
 public final class ColumnReader {
+    /** Each word costs a filter as much as a row does, and each row's code must still be looked up. */
+    private static final int LEAST_ROWS_A_WORD = 2;
+
     private final String name;
     private final Flat column;
     private final Leaf leaf;
@@ -21,17 +28,15 @@ public final class ColumnReader {
     private final Workspace workspace;
     private final PageReader pages;
     private final Values values;
+    /** Those that may be asked for again. */
+    private final List<DataPage> loaded = new ArrayList<>();
+
+    private final IdentityHashMap<RowFilter, Optional<PassingCodes>> passing = new IdentityHashMap<>(2);
 
     private byte @Nullable [] dictionaryBuffer;
     private int dictionarySize;
-    private @Nullable PassingCodes passing;
-    private byte @Nullable [] pageBuffer;
-    private long pageStartRow;
-    private long pageEndRow;
-    /** Null if every row of the page has a value. */
-    private @Nullable Presence presence;
-    /** Null if the page's values are PLAIN. */
-    private @Nullable Runs codes;
+    /** Where the pages end whose headers were read. */
+    private long passedRows;
 
     /** The column must be one that it {@link #canRead}. */
     public ColumnReader(RandomAccess file, Footer.RowGroup group, ParquetColumn source, Workspace workspace) {
@@ -56,48 +61,75 @@ public final class ColumnReader {
      * The values at {@code firstRow + rows[i]}, which ascend.
      *
      * @param endRow lies beyond them, and no later call asks for a row before it
+     * @param scratch lends the arrays of numbers and codes
      */
-    public Vector read(long firstRow, long endRow, int[] rows, int count) {
-        return upTo(endRow, () -> rebased(gather(firstRow, rows, count)));
-    }
-
-    /**
-     * In place of {@link #read}: writes which of these rows pass a test of this column, counted from the first, and
-     * returns their count. It is -1 unless they are all codes into a small dictionary, and the reader is then spent.
-     */
-    public int select(long firstRow, long endRow, RowFilter filter, int[] selected) {
-        return upTo(endRow, () -> {
-            int count = 0;
-            for (long row = firstRow; row < endRow; row = pageEndRow) {
-                seek(row);
-                if (codes == null
-                        || presence != null
-                        || dictionaryBuffer == null
-                        || codes.bits() > PassingCodes.MOST_BITS) {
-                    return -1;
-                }
-                if (passing == null) {
-                    passing = new PassingCodes(rebased(values.words()), dictionarySize, filter);
-                }
-                int from = (int) (row - pageStartRow);
-                int to = (int) (Math.min(endRow, pageEndRow) - pageStartRow);
-                count = codes.select(from, to, (int) (pageStartRow - firstRow), passing, selected, count);
-            }
-            return count;
+    public Vector read(long firstRow, long endRow, int[] rows, int count, Scratch scratch) {
+        return naming(() -> {
+            Vector vector = rebased(gather(firstRow, rows, count, scratch), count);
+            releaseBefore(endRow);
+            return vector;
         });
     }
 
-    private <T> T upTo(long endRow, Supplier<T> reading) {
+    /**
+     * Writes those of the rows that pass a test of this column to {@code selected}, and returns their count. It is -1
+     * unless they are all codes into a small dictionary. Either way, any of the rows may then be tested again, or read.
+     */
+    public int select(long firstRow, long endRow, int[] rows, int count, RowFilter filter, int[] selected) {
+        return naming(() -> {
+            releaseBefore(firstRow);
+            int passed = 0;
+            for (int done = 0; done < count; ) {
+                DataPage page = pageOf(firstRow + rows[done]);
+                Runs codes = page.codes();
+                if (codes == null
+                        || page.presence() != null
+                        || dictionaryBuffer == null
+                        || codes.bits() > PassingCodes.MOST_BITS
+                        || (long) LEAST_ROWS_A_WORD * dictionarySize > count * groupRows / (endRow - firstRow)) {
+                    return -1;
+                }
+                Optional<PassingCodes> test = passing.computeIfAbsent(filter, this::askAboutWords);
+                if (test.isEmpty()) {
+                    return -1;
+                }
+                Picks picks = page.picks(firstRow, rows, done, count);
+                passed = test.get().select(codes, picks, selected, passed);
+                done = picks.to();
+            }
+            return passed;
+        });
+    }
+
+    private Optional<PassingCodes> askAboutWords(RowFilter filter) {
+        Vector words;
         try {
-            T result = reading.get();
-            if (pageEndRow <= endRow) {
-                releasePage();
-            }
-            if (endRow == groupRows && dictionaryBuffer != null) {
-                workspace.giveBack(dictionaryBuffer);
-                dictionaryBuffer = null;
-            }
-            return result;
+            words = rebased(values.words(), dictionarySize);
+        } catch (ReckonException | ArithmeticException misfit) {
+            // It matters only if a row that is read has that word.
+            return Optional.empty();
+        }
+        return Optional.of(new PassingCodes(words, dictionarySize, filter));
+    }
+
+    /** Gives back its buffers. Nothing is read afterwards. */
+    public void release() {
+        releaseBefore(groupRows);
+    }
+
+    private void releaseBefore(long row) {
+        while (!loaded.isEmpty() && loaded.getFirst().endRow() <= row) {
+            workspace.giveBack(loaded.removeFirst().buffer());
+        }
+        if (row == groupRows && dictionaryBuffer != null) {
+            workspace.giveBack(dictionaryBuffer);
+            dictionaryBuffer = null;
+        }
+    }
+
+    private <T> T naming(Supplier<T> reading) {
+        try {
+            return reading.get();
         } catch (MalformedParquetException | IndexOutOfBoundsException | ArithmeticException e) {
             throw new MalformedParquetException("in column " + name + ", " + e.getMessage(), e);
         } catch (ReckonException e) {
@@ -105,63 +137,57 @@ public final class ColumnReader {
         }
     }
 
-    private Vector rebased(Vector vector) {
+    private Vector rebased(Vector vector, int count) {
         if (vector instanceof Vector.Longs longs) {
-            calendar.rebase(leaf, longs.values());
+            calendar.rebase(leaf, longs.values(), count);
         }
         return vector;
     }
 
-    private Vector gather(long firstRow, int[] rows, int count) {
-        values.start(count);
+    private Vector gather(long firstRow, int[] rows, int count, Scratch scratch) {
+        values.start(count, scratch);
         boolean[] nulls = null;
         int present = 0;
         for (int done = 0; done < count; ) {
-            seek(firstRow + rows[done]);
-            int found =
-                    Arrays.binarySearch(rows, done, count, (int) Math.min(Integer.MAX_VALUE, pageEndRow - firstRow));
-            int inPage = (found < 0 ? ~found : found) - done;
-            int[] indexes = rows;
-            if (done > 0 || firstRow != pageStartRow || presence != null) {
-                indexes = workspace.indexes(count);
-                shift(rows, done, inPage, (int) (firstRow - pageStartRow), indexes);
-            }
-            int withValue = inPage;
+            releaseBefore(firstRow + rows[done]);
+            DataPage page = pageOf(firstRow + rows[done]);
+            Picks picks = page.picks(firstRow, rows, done, count);
+            done = picks.to();
+            Presence presence = page.presence();
             if (presence != null) {
                 nulls = nulls == null ? new boolean[count] : nulls;
-                withValue = presence.toValueIndexes(indexes, inPage, nulls, done);
+                picks = presence.valuesOf(picks, nulls, workspace.indexes(count));
             }
+            Runs codes = page.codes();
             if (codes != null) {
-                values.addCoded(codes, indexes, withValue);
+                values.addCoded(codes, picks);
             } else {
-                values.addPlain(indexes, withValue);
+                values.addPlain(page, picks);
             }
-            present += withValue;
-            done += inPage;
+            present += picks.count();
         }
         return values.finish(count, present == count ? null : nulls);
     }
 
-    private static void shift(int[] rows, int from, int count, int distance, int[] target) {
-        for (int i = 0; i < count; i++) {
-            target[i] = rows[from + i] + distance;
+    private DataPage pageOf(long row) {
+        for (DataPage page : loaded) {
+            if (row < page.endRow()) {
+                return page;
+            }
         }
-    }
-
-    private void seek(long row) {
-        while (pageEndRow <= row) {
-            releasePage();
+        while (true) {
             PageHeader header = pages.nextHeader();
             if (header.type == PageHeader.DICTIONARY) {
                 loadDictionary(header);
             } else if (header.type == PageHeader.DATA || header.type == PageHeader.DATA_V2) {
-                pageStartRow = pageEndRow;
-                pageEndRow += header.values;
-                if (pageEndRow > groupRows) {
+                long startRow = passedRows;
+                passedRows += header.values;
+                if (passedRows > groupRows) {
                     throw new MalformedParquetException("the pages have more rows than their row group");
                 }
-                if (pageEndRow > row) {
-                    loadPage(header);
+                if (passedRows > row) {
+                    loaded.add(DataPage.of(column, startRow, header, pages.body(header, column.width() > 0)));
+                    return loaded.getLast();
                 }
             }
         }
@@ -175,52 +201,5 @@ public final class ColumnReader {
         dictionaryBuffer = page.bytes;
         dictionarySize = header.values;
         values.setDictionary(page, header.values);
-    }
-
-    private void loadPage(PageHeader header) {
-        ByteCursor page = pages.body(header, column.width() > 0);
-        pageBuffer = page.bytes;
-        presence = readLevels(header, page);
-        int count = presence == null ? header.values : presence.valuesBefore(header.values);
-        codes = null;
-        if (count == 0) {
-            codes = new Runs(page, 0);
-        } else if (column.stored() == Stored.BIT) {
-            codes = booleans(header.encoding, page, count);
-        } else if (header.encoding == PageHeader.RLE_DICTIONARY || header.encoding == PageHeader.PLAIN_DICTIONARY) {
-            codes = new Runs(page, page.unsignedByte());
-        } else if (header.encoding == PageHeader.PLAIN) {
-            values.setPlain(page, count);
-        } else {
-            values.setPlain(RareEncodings.toPlain(header.encoding, page, count, column.width()), count);
-        }
-    }
-
-    private @Nullable Presence readLevels(PageHeader header, ByteCursor page) {
-        if (!column.optional()) {
-            page.take(header.definitionBytes);
-            return null;
-        }
-        if (header.levelEncoding != PageHeader.RLE) {
-            throw new MalformedParquetException("NULLs have the unsupported encoding " + header.levelEncoding);
-        }
-        int bytes = header.type == PageHeader.DATA ? page.littleEndianInt() : header.definitionBytes;
-        Runs levels = new Runs(page.slice(bytes), 1);
-        return levels.startsWithOnes(header.values) ? null : new Presence(levels.toBitmap(header.values));
-    }
-
-    private static Runs booleans(int encoding, ByteCursor page, int count) {
-        return switch (encoding) {
-            case PageHeader.PLAIN -> Runs.ofBits(page, count);
-            case PageHeader.RLE -> new Runs(page.slice(page.littleEndianInt()), 1);
-            default -> throw new MalformedParquetException("booleans have the unsupported encoding " + encoding);
-        };
-    }
-
-    private void releasePage() {
-        if (pageBuffer != null) {
-            workspace.giveBack(pageBuffer);
-            pageBuffer = null;
-        }
     }
 }

@@ -6,8 +6,11 @@ import static reckon.parquet.ByteCursor.longAt;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.parquet.ParquetColumn.Flat;
 import reckon.parquet.ParquetColumn.Stored;
@@ -28,8 +31,6 @@ final class FixedValues implements Values {
     private final Workspace workspace;
     private byte[] dictionary = NO_BYTES;
     private int dictionarySize;
-    private byte[] page = NO_BYTES;
-    private int pageStart;
     private long[] low = NONE;
     private long[] high = NONE;
     private int added;
@@ -51,70 +52,81 @@ final class FixedValues implements Values {
 
     @Override
     public Vector words() {
-        start(dictionarySize);
-        add(dictionary, 0, IntStream.range(0, dictionarySize).toArray(), dictionarySize);
+        start(dictionarySize, Scratch.NONE);
+        add(dictionary, 0, IntStream.range(0, dictionarySize).toArray(), 0, dictionarySize);
         return finish(dictionarySize, null);
     }
 
     @Override
-    public void setPlain(ByteCursor values, int count) {
-        page = values.bytes;
-        pageStart = values.take((long) count * width);
-    }
-
-    @Override
-    public void start(int rows) {
-        low = new long[rows];
-        high = wide ? new long[rows] : NONE;
+    public void start(int rows, Scratch scratch) {
+        low = scratch.longs(rows);
+        high = wide ? scratch.longs(rows) : NONE;
         added = 0;
     }
 
     @Override
-    public void addPlain(int[] indexes, int count) {
-        add(page, pageStart, indexes, count);
+    public void addPlain(DataPage page, Picks picks) {
+        ByteCursor plain = page.plain();
+        int start = new ByteCursor(plain.bytes, plain.position, plain.end).take((long) page.values() * width);
+        if (stored == Stored.INT64 && picks.areDense()) {
+            ByteBuffer.wrap(plain.bytes, start + picks.first() * width, picks.count() * width)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .asLongBuffer()
+                    .get(low, added, picks.count());
+            added += picks.count();
+        } else {
+            add(plain.bytes, start + picks.shift() * width, picks.rows(), picks.from(), picks.to());
+        }
     }
 
     @Override
-    public void addCoded(Runs runs, int[] indexes, int count) {
+    public void addCoded(Runs runs, Picks picks) {
+        int count = picks.count();
         int[] codes = workspace.codes(count);
-        runs.gather(indexes, count, codes, 0);
+        runs.gather(picks, codes, 0);
         Values.checkCodes(codes, 0, count, stored == Stored.BIT ? 2 : dictionarySize);
-        add(dictionary, 0, codes, count);
+        add(dictionary, 0, codes, 0, count);
     }
 
-    private void add(byte[] bytes, int start, int[] indexes, int count) {
+    private void add(byte[] bytes, int start, int[] indexes, int from, int to) {
+        // Each of the loops writes the value of index i to added + i.
+        added -= from;
         switch (stored) {
-            case BIT -> addBits(indexes, count);
-            case INT32 -> addInts(bytes, start, indexes, count, -1L);
-            case UINT32 -> addInts(bytes, start, indexes, count, 0xffffffffL);
-            case INT64 -> addLongs(bytes, start, indexes, count);
-            case BIG_ENDIAN -> addBigEndian(bytes, start, indexes, count);
-            case RESCALED -> addRescaled(bytes, start, indexes, count);
-            case FLOAT, MILLISECONDS, NANOSECONDS, INT96, BYTES -> addConverted(bytes, start, indexes, count);
+            case BIT -> addBits(indexes, from, to);
+            case INT32 -> addInts(bytes, start, indexes, from, to, -1L);
+            case UINT32 -> addInts(bytes, start, indexes, from, to, 0xffffffffL);
+            case INT64 -> addLongs(bytes, start, indexes, from, to);
+            case BIG_ENDIAN -> addBigEndian(bytes, start, indexes, from, to);
+            case RESCALED -> addRescaled(bytes, start, indexes, from, to);
+            case FLOAT, MILLISECONDS, NANOSECONDS, INT96, BYTES -> addConverted(bytes, start, indexes, from, to);
         }
-        added += count;
+        added += to;
     }
 
-    private void addBits(int[] bits, int count) {
-        for (int i = 0; i < count; i++) {
+    private void addBits(int[] bits, int from, int to) {
+        for (int i = from; i < to; i++) {
             low[added + i] = bits[i];
         }
     }
 
-    private void addInts(byte[] bytes, int start, int[] indexes, int count, long mask) {
-        for (int i = 0; i < count; i++) {
-            low[added + i] = intAt(bytes, start + indexes[i] * Integer.BYTES) & mask;
+    private void addInts(byte[] bytes, int start, int[] indexes, int from, int to, long mask) {
+        long[] target = low;
+        int offset = added;
+        for (int i = from; i < to; i++) {
+            target[offset + i] = intAt(bytes, start + indexes[i] * Integer.BYTES) & mask;
         }
     }
 
-    private void addLongs(byte[] bytes, int start, int[] indexes, int count) {
-        for (int i = 0; i < count; i++) {
-            low[added + i] = longAt(bytes, start + indexes[i] * Long.BYTES);
+    private void addLongs(byte[] bytes, int start, int[] indexes, int from, int to) {
+        long[] target = low;
+        int offset = added;
+        for (int i = from; i < to; i++) {
+            target[offset + i] = longAt(bytes, start + indexes[i] * Long.BYTES);
         }
     }
 
-    private void addBigEndian(byte[] bytes, int start, int[] indexes, int count) {
-        for (int i = 0; i < count; i++) {
+    private void addBigEndian(byte[] bytes, int start, int[] indexes, int from, int to) {
+        for (int i = from; i < to; i++) {
             int at = start + indexes[i] * width;
             long first = Long.reverseBytes(longAt(bytes, at));
             low[added + i] = width <= 8 ? first >> ((8 - width) * 8) : Long.reverseBytes(longAt(bytes, at + width - 8));
@@ -124,9 +136,9 @@ final class FixedValues implements Values {
         }
     }
 
-    private void addRescaled(byte[] bytes, int start, int[] indexes, int count) {
+    private void addRescaled(byte[] bytes, int start, int[] indexes, int from, int to) {
         Type type = column.type();
-        for (int i = 0; i < count; i++) {
+        for (int i = from; i < to; i++) {
             BigDecimal value =
                     new BigDecimal(new BigInteger(bytes, start + indexes[i] * width, width), column.storedScale());
             BigDecimal kept = value.setScale(type.scale(), RoundingMode.DOWN);
@@ -143,8 +155,8 @@ final class FixedValues implements Values {
         }
     }
 
-    private void addConverted(byte[] bytes, int start, int[] indexes, int count) {
-        for (int i = 0; i < count; i++) {
+    private void addConverted(byte[] bytes, int start, int[] indexes, int from, int to) {
+        for (int i = from; i < to; i++) {
             int at = start + indexes[i] * width;
             if (stored == Stored.FLOAT) {
                 low[added + i] = Double.doubleToRawLongBits(Float.intBitsToFloat(intAt(bytes, at)));

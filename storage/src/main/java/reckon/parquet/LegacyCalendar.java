@@ -70,12 +70,12 @@ public record LegacyCalendar(
     }
 
     /** Replaces stored days or microseconds by those that the writer meant. */
-    void rebase(Leaf leaf, long[] values) {
+    void rebase(Leaf leaf, long[] values, int count) {
         agreesFrom(leaf).ifPresent(limit -> {
             // Early values are nearly always one stand-in, over and over.
             long stored = limit;
             long meant = limit;
-            for (int row = 0; row < values.length; row++) {
+            for (int row = 0; row < count; row++) {
                 if (values[row] < limit) {
                     if (values[row] != stored) {
                         stored = values[row];

@@ -1,5 +1,7 @@
 package reckon.parquet;
 
+import static reckon.parquet.RandomAccess.PIECE_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32;
@@ -84,16 +86,21 @@ final class PageReader {
         file.read(next - header.storedBytes, ByteBuffer.wrap(stored, 0, withNextHeader));
         ahead = Arrays.copyOfRange(stored, header.storedBytes, withNextHeader);
         if (header.hasChecksum) {
-            verify(header, stored);
+            CRC32 checksum = new CRC32();
+            checksum.update(stored, 0, header.storedBytes);
+            verify(header, checksum);
         }
         return stored;
     }
 
     /** The decompressed body of the page of the last header, in a buffer borrowed from the workspace. */
     ByteCursor body(PageHeader header, boolean numbers) {
+        int levelBytes = header.repetitionBytes + header.definitionBytes;
+        if (codec == Codecs.SNAPPY && header.compressed && header.storedBytes - levelBytes > PIECE_BYTES) {
+            return inPieces(header, levelBytes, numbers);
+        }
         byte[] stored = stored(header);
         byte[] page = workspace.borrow(header.plainBytes);
-        int levelBytes = header.repetitionBytes + header.definitionBytes;
         System.arraycopy(stored, 0, page, 0, levelBytes);
         if (header.plainBytes > levelBytes) {
             ByteCursor values = new ByteCursor(stored, levelBytes, header.storedBytes);
@@ -103,10 +110,48 @@ final class PageReader {
         return new ByteCursor(page, header.repetitionBytes, header.plainBytes);
     }
 
-    private static void verify(PageHeader header, byte[] stored) {
+    /** A large page of Snappy is decoded as it is read. */
+    private ByteCursor inPieces(PageHeader header, int levelBytes, boolean numbers) {
+        byte[] piece = workspace.stored(PIECE_BYTES + Snappy.MOST_LEFT_BYTES);
+        byte[] page = workspace.borrow(header.plainBytes);
+        int length = header.plainBytes - levelBytes;
+        SnappyMoves moves = SnappyTrial.favoursVectors(PIECE_BYTES) ? SnappyMoves.ofThisThread() : null;
+        Snappy snappy = new Snappy(piece, page, levelBytes, length, numbers, moves);
         CRC32 checksum = new CRC32();
-        checksum.update(stored, 0, header.storedBytes);
-        if ((int) checksum.getValue() != header.checksum) {
+        long at = next - header.storedBytes;
+        at += read(at, ByteBuffer.wrap(page, 0, levelBytes), header, checksum);
+        for (int left = 0; at < next; ) {
+            int more = read(at, ByteBuffer.wrap(piece, left, (int) Math.min(PIECE_BYTES, next - at)), header, checksum);
+            at += more;
+            try {
+                int stop = snappy.decode(0, left + more, at == next);
+                left += more - stop;
+                System.arraycopy(piece, stop, piece, 0, left);
+            } catch (MalformedParquetException | IndexOutOfBoundsException e) {
+                // Its checksum, if it has one, tells the user more.
+                var _ = stored(header);
+                throw Codecs.failure(e);
+            }
+        }
+        verify(header, checksum);
+        Codecs.requireSize(snappy.produced(), length);
+        return new ByteCursor(page, header.repetitionBytes, header.plainBytes);
+    }
+
+    private int read(long offset, ByteBuffer target, PageHeader header, CRC32 checksum) {
+        int start = target.position();
+        int length = target.remaining();
+        if (length > 0) {
+            file.read(offset, target);
+        }
+        if (header.hasChecksum) {
+            checksum.update(target.slice(start, length));
+        }
+        return length;
+    }
+
+    private static void verify(PageHeader header, CRC32 checksum) {
+        if (header.hasChecksum && (int) checksum.getValue() != header.checksum) {
             throw new MalformedParquetException("a page does not match its checksum");
         }
     }

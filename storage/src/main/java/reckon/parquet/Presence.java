@@ -17,16 +17,18 @@ final class Presence {
         return valuesBefore[row >>> 6] + Long.bitCount(bitmap[row >>> 6] & ((1L << row) - 1));
     }
 
-    /** Replaces rows by the indexes of their values, marks those without one, and returns how many have one. */
-    int toValueIndexes(int[] rows, int count, boolean[] nulls, int offset) {
+    /** The places of some rows' values, in the given array. Marks the rows that have none, by their indexes. */
+    Picks valuesOf(Picks picks, boolean[] nulls, int[] places) {
+        int[] rows = picks.rows();
+        int shift = picks.shift();
         int present = 0;
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
+        for (int i = picks.from(), to = picks.to(); i < to; i++) {
+            int row = rows[i] + shift;
             int bit = (int) (bitmap[row >>> 6] >>> row) & 1;
-            nulls[offset + i] = bit == 0;
-            rows[present] = valuesBefore(row);
+            nulls[i] = bit == 0;
+            places[present] = valuesBefore(row);
             present += bit;
         }
-        return present;
+        return new Picks(places, 0, present, 0);
     }
 }

@@ -1,6 +1,5 @@
 package reckon.parquet;
 
-import static reckon.parquet.ByteCursor.intAt;
 import static reckon.parquet.ByteCursor.longAt;
 import static reckon.parquet.ByteCursor.putLong;
 import static reckon.parquet.SnappyMoves.BLOCK_BYTES;
@@ -10,9 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Snappy, for pages of identifiers and timestamps. They compress into a literal and a copy of a few bytes for every
- * value, so the time goes into finding the next tag rather than into moving bytes. The loops here take a literal and a
- * copy in one step with no branch on their sizes, which the libraries do not (see journal/parquet-reader.md).
- * Where vectors are faster, they only take what {@link SnappyMoves} leaves.
+ * value, so the time goes into finding the next tag rather than into moving bytes. This class checks and decodes single tags,
+ * and leaves the runs of usual ones to {@link SnappySteps}, {@link SnappySorted} or {@link SnappyMoves}.
  */
 final class Snappy extends ByteCursor {
     /** A fast step reads and writes up to this many bytes without looking at the ends. */
@@ -21,40 +19,44 @@ final class Snappy extends ByteCursor {
     /** Vectors take a page to its end only if its array has so many more bytes. */
     static final int SPARE_BYTES = STRETCH_BYTES + 4 * BLOCK_BYTES;
 
+    static final int MOST_LEFT_BYTES = 2 * BLOCK_BYTES;
+
     private static final int SHORTEST_PAUSE = 128;
     private static final int LONGEST_PAUSE = 64 << 10;
-    private static final int MAX_FAST_BYTES = 16;
-    /** By tag: a short literal's length, then in the low byte its length with the tag. Otherwise 0. */
-    private static final int[] LITERALS = new int[256];
-    /** By tag: a short copy's mask for the offset that follows, the offset's high bits, and its length. Otherwise 0. */
-    private static final int[] COPIES = new int[256];
-
-    static {
-        for (int tag = 0; tag < 256; tag++) {
-            int length = (tag >> 2) + 1;
-            if ((tag & 3) == 1) {
-                COPIES[tag] = (0xff << 16) | ((tag >> 5) << 8) | (((tag >> 2) & 7) + 4);
-            } else if ((tag & 3) == 2 && length <= MAX_FAST_BYTES) {
-                COPIES[tag] = (0xffff << 16) | length;
-            } else if ((tag & 3) == 0 && length <= MAX_FAST_BYTES) {
-                LITERALS[tag] = (length << 8) | (length + 1);
-            }
-        }
-    }
+    private static final int BYTES_A_LOOK = 64 << 10;
 
     private final byte[] output;
     private final int outputStart;
     private final int outputEnd;
     private final boolean numbers;
+    private final @Nullable SnappyMoves moves;
+    private final SnappySorted sortedSteps;
     private int written;
+    /** No tag may start here or later, since the rest of it may be in the next piece. */
+    private int lastStart;
+    /** The bytes of a literal that are in later pieces. */
+    private int owed;
 
-    private Snappy(ByteCursor input, byte[] output, int offset, int length, boolean numbers) {
-        super(input.bytes, input.position, input.end);
+    private int pause = SHORTEST_PAUSE;
+    private boolean begun;
+    private boolean sorted;
+
+    /**
+     * The output's array may be overwritten beyond its length.
+     *
+     * @param input is to hold each piece of the page in turn
+     * @param numbers whether the page has values of a fixed width; it only chooses the faster loop
+     * @param moves to leave most of the work to
+     */
+    Snappy(byte[] input, byte[] output, int offset, int length, boolean numbers, @Nullable SnappyMoves moves) {
+        super(input, 0, 0);
+        this.moves = moves;
         this.output = output;
         outputStart = offset;
         outputEnd = offset + length;
         this.numbers = numbers;
         written = offset;
+        sortedSteps = new SnappySorted(input, output, outputStart, outputEnd);
     }
 
     /**
@@ -69,25 +71,69 @@ final class Snappy extends ByteCursor {
 
     static int decompress(
             ByteCursor input, byte[] output, int offset, int length, boolean numbers, @Nullable SnappyMoves moves) {
-        Snappy snappy = new Snappy(input, output, offset, length, numbers);
-        if (snappy.varint() != length) {
-            return -1;
+        Snappy snappy = new Snappy(input.bytes, output, offset, length, numbers, moves);
+        var _ = snappy.decode(input.position, input.end, true);
+        return snappy.produced();
+    }
+
+    /**
+     * Decodes the next piece of the input, and returns where it stopped. The next piece must start with the bytes from
+     * there on, which are at most {@link #MOST_LEFT_BYTES}. No piece but the last may have fewer.
+     */
+    int decode(int from, int to, boolean isLast) {
+        position = from;
+        end = to;
+        lastStart = isLast ? to : to - MOST_LEFT_BYTES;
+        if (!begun && varint() != outputEnd - outputStart) {
+            throw new MalformedParquetException("it does not have the size that its header gives");
         }
-        if (moves != null) {
-            snappy.mostlyByMoves(moves);
+        begun = true;
+        literal(owed);
+        while (position < lastStart) {
+            boolean wasSorted = sorted;
+            sorted = numbers && sortedSteps.suits(position, end - MARGIN);
+            // A compressor starts anew every 64 KiB, and then has little else to copy from. So one look proves little.
+            int trusted = sorted && !wasSorted ? BYTES_A_LOOK / 64 : BYTES_A_LOOK;
+            int until = position + Math.min(lastStart - position, trusted);
+            if (moves != null && !sorted) {
+                byTheFasterWay(moves, until);
+            }
+            bySteps(until);
         }
-        snappy.bySteps(snappy.end);
-        return snappy.written - offset;
+        return position;
+    }
+
+    int produced() {
+        return written - outputStart;
+    }
+
+    private void byTheFasterWay(SnappyMoves moves, int until) {
+        SnappyChoice choice = moves.choice(numbers);
+        if (until - position > 2 * SnappyChoice.TIMED_BYTES + STRETCH_BYTES && choice.isHeatDue()) {
+            int start = position;
+            long startNanos = System.nanoTime();
+            mostlyByMoves(moves, start + SnappyChoice.TIMED_BYTES);
+            int turn = position;
+            long turnNanos = System.nanoTime();
+            bySteps(Math.min(until, turn + SnappyChoice.TIMED_BYTES));
+            // A long literal says nothing of either way.
+            if (position - start < 2 * (SnappyChoice.TIMED_BYTES + STRETCH_BYTES) && position > turn) {
+                choice.record((turnNanos - startNanos) * (position - turn)
+                        < (System.nanoTime() - turnNanos) * (turn - start));
+            }
+        }
+        if (choice.favoursLists()) {
+            mostlyByMoves(moves, until);
+        }
     }
 
     /** Where long literals are many, most of each list would be made in vain, so the pauses between lists grow. */
-    private void mostlyByMoves(SnappyMoves moves) {
-        int pause = SHORTEST_PAUSE;
-        while (end - position >= 2 * BLOCK_BYTES) {
+    private void mostlyByMoves(SnappyMoves moves, int until) {
+        while (position < until && end - position > MOST_LEFT_BYTES) {
             if (SnappyMoves.canPass(bytes[position]) && oneStretch(moves)) {
                 pause = Math.max(SHORTEST_PAUSE, pause / 2);
             } else {
-                bySteps(position + Math.min(pause, end - position));
+                bySteps(position + Math.min(pause, lastStart - position));
                 pause = Math.min(LONGEST_PAUSE, pause * 4);
             }
         }
@@ -116,88 +162,39 @@ final class Snappy extends ByteCursor {
     private void bySteps(int until) {
         int readLimit = Math.min(until, end - MARGIN);
         while (position < until) {
-            if (numbers) {
-                fastNumbers(readLimit);
+            if (sorted) {
+                fastSorted(readLimit);
             } else {
-                fastText(readLimit);
+                fastSteps(readLimit);
             }
             oneTag();
         }
     }
 
-    /** In text a copy often follows a copy, unpredictably, so a missing literal is taken as one of no bytes. */
-    private void fastText(int readLimit) {
-        byte[] in = bytes;
-        byte[] out = output;
-        int read = position;
-        int write = written;
-        int writeLimit = outputEnd - MARGIN;
-        while (read < readLimit && write < writeLimit) {
-            int literal = LITERALS[in[read] & 0xff];
-            putLong(out, write, longAt(in, read + 1));
-            putLong(out, write + 8, longAt(in, read + 9));
-            write += literal >> 8;
-            read += literal & 0xff;
-            int tag = intAt(in, read);
-            int length = shortCopy(tag, out, write);
-            if (length == 0) {
-                break;
-            }
-            write += length;
-            read += (tag & 3) + 1;
+    /** Goes on up to a limit, or a tag that is no part of a step. */
+    private void fastSteps(int readLimit) {
+        int room = Math.min(readLimit - position, outputEnd - MARGIN - written);
+        int steps = Math.ceilDiv(room, SnappySteps.STEP_BYTES);
+        long places;
+        if (moves == null) {
+            places = numbers
+                    ? SnappySteps.numbers(bytes, position, output, written, outputStart, steps)
+                    : SnappySteps.text(bytes, position, output, written, outputStart, steps);
+        } else {
+            places = numbers
+                    ? SnappyVectorSteps.numbers(bytes, position, output, written, outputStart, steps)
+                    : SnappyVectorSteps.text(bytes, position, output, written, outputStart, steps);
         }
-        position = read;
-        written = write;
+        position = (int) (places >>> 32);
+        written = (int) places;
     }
 
-    /** Among numbers the copy's tag nearly always lies in the literal's eight bytes, which saves waiting for a load. */
-    private void fastNumbers(int readLimit) {
-        byte[] in = bytes;
-        byte[] out = output;
-        int read = position;
-        int write = written;
-        int writeLimit = outputEnd - MARGIN;
-        while (read < readLimit && write < writeLimit) {
-            long word = longAt(in, read);
-            int tag = (int) word & 0xff;
-            int offsetBytes;
-            if ((tag & 3) == 0 && tag < 24) {
-                offsetBytes = (int) (word >>> (tag * 2 + 16)) & 3;
-                putLong(out, write, word >>> 8);
-                write += (tag >> 2) + 1;
-                read += (tag >> 2) + 2;
-            } else {
-                putLong(out, write, longAt(in, read + 1));
-                putLong(out, write + 8, longAt(in, read + 9));
-                write += LITERALS[tag] >> 8;
-                read += LITERALS[tag] & 0xff;
-                offsetBytes = in[read] & 3;
-            }
-            int length = shortCopy(intAt(in, read), out, write);
-            if (length == 0) {
-                break;
-            }
-            write += length;
-            read += offsetBytes + 1;
-        }
-        position = read;
-        written = write;
-    }
-
-    /** Returns its length, or 0 if the tag is anything but a short copy of bytes that are all there. */
-    private int shortCopy(int tag, byte[] out, int write) {
-        int copy = COPIES[tag & 0xff];
-        int length = copy & 0xff;
-        int distance = ((tag >>> 8) & (copy >>> 16)) | (copy & 0x700);
-        int from = write - distance;
-        if (distance < length || from < outputStart) {
-            return 0;
-        }
-        putLong(out, write, longAt(out, from));
-        if (length > 8) {
-            putLong(out, write + 8, longAt(out, from + 8));
-        }
-        return length;
+    private void fastSorted(int readLimit) {
+        sortedSteps.read = position;
+        sortedSteps.written = written;
+        sortedSteps.decode(readLimit);
+        position = sortedSteps.read;
+        written = sortedSteps.written;
     }
 
     private void oneTag() {
@@ -212,8 +209,12 @@ final class Snappy extends ByteCursor {
     }
 
     private void literal(long length) {
-        int from = take(length);
-        System.arraycopy(bytes, from, output, reserve((int) length), (int) length);
+        if (length > outputEnd - written) {
+            throw new MalformedParquetException("it is longer than its header says");
+        }
+        int here = (int) Math.min(length, end - position);
+        owed = (int) length - here;
+        System.arraycopy(bytes, take(here), output, reserve(here), here);
     }
 
     private void copy(int length, long distance) {

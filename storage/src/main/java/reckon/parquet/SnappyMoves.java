@@ -44,8 +44,7 @@ final class SnappyMoves {
     private static final int ODD = MOST_TAGS / 2;
 
     /** The lists are as large as a small page. */
-    private static final ThreadLocal<SnappyMoves> KEPT =
-            ThreadLocal.withInitial(() -> new SnappyMoves(2 * TAGS == BLOCK_BYTES));
+    private static final ThreadLocal<SnappyMoves> KEPT = ThreadLocal.withInitial(SnappyMoves::forThisProcessor);
 
     /** In the low byte. */
     private final short[] tags = new short[MOST_TAGS];
@@ -58,6 +57,8 @@ final class SnappyMoves {
 
     private final int[] sources = new int[MOST_TAGS];
     private final int[] targets = new int[MOST_TAGS];
+    private final SnappyChoice forNumbers = new SnappyChoice();
+    private final SnappyChoice forText = new SnappyChoice();
     private final boolean findsByBlocks;
     private int count;
 
@@ -66,8 +67,16 @@ final class SnappyMoves {
         this.findsByBlocks = findsByBlocks;
     }
 
+    static SnappyMoves forThisProcessor() {
+        return new SnappyMoves(2 * TAGS == BLOCK_BYTES);
+    }
+
     static SnappyMoves ofThisThread() {
         return KEPT.get();
+    }
+
+    SnappyChoice choice(boolean numbers) {
+        return numbers ? forNumbers : forText;
     }
 
     /** Whether the list goes on rightly after such a tag. A long literal or a far copy ends it. */
@@ -110,8 +119,8 @@ final class SnappyMoves {
     }
 
     /**
-     * Each byte is taken for a tag and points at the next, while places beyond the vector point at themselves. Looking
-     * that table up in itself doubles its steps, and the nth tag is reached by the steps that make up n.
+     * Each byte is taken for a tag and points at the next, and the last in a block at itself. Looking that table up
+     * in itself doubles its steps, and the nth tag is reached by the steps that make up n.
      */
     private void findByBlocks(byte[] input, int start, int length) {
         short[] tags = this.tags;
@@ -119,7 +128,6 @@ final class SnappyMoves {
         short[] places = this.places;
         ByteVector lane = ByteVector.zero(SPECIES_512).addIndex(1);
         ByteVector following = lane.add((byte) 1);
-        ByteVector beyond = lane.add((byte) BLOCK_BYTES);
         ByteVector byteOfOffset = lane.and((byte) 1).add((byte) 1);
         VectorMask<Byte> one = lane.and((byte) 2).eq((byte) 2);
         VectorMask<Byte> two = lane.and((byte) 4).eq((byte) 4);
@@ -134,29 +142,31 @@ final class SnappyMoves {
             ByteVector kind = bytes.and((byte) 3);
             ByteVector size =
                     bytes.reinterpretAsInts().lanewise(LSHR, 2).and(0x3f3f3f3f).reinterpretAsBytes();
-            ByteVector steps = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
+            ByteVector next = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
+            ByteVector steps = lane.blend(next, next.compare(ULT, (byte) BLOCK_BYTES));
             ByteVector at = entry.blend(entry.selectFrom(steps), one);
-            steps = steps.selectFrom(steps, beyond);
-            at = at.blend(at.selectFrom(steps, beyond), two);
-            steps = steps.selectFrom(steps, beyond);
-            at = at.blend(at.selectFrom(steps, beyond), four);
-            steps = steps.selectFrom(steps, beyond);
-            at = at.blend(at.selectFrom(steps, beyond), eight);
-            steps = steps.selectFrom(steps, beyond);
-            at = at.blend(at.selectFrom(steps, beyond), sixteen);
-            entry = entry.selectFrom(steps.selectFrom(steps, beyond)).and((byte) (BLOCK_BYTES - 1));
+            steps = steps.selectFrom(steps);
+            at = at.blend(at.selectFrom(steps), two);
+            steps = steps.selectFrom(steps);
+            at = at.blend(at.selectFrom(steps), four);
+            steps = steps.selectFrom(steps);
+            at = at.blend(at.selectFrom(steps), eight);
+            steps = steps.selectFrom(steps);
+            at = at.blend(at.selectFrom(steps), sixteen);
+            ByteVector last = entry.selectFrom(steps.selectFrom(steps));
+            entry = last.selectFrom(next).and((byte) (BLOCK_BYTES - 1));
             at.selectFrom(bytes).reinterpretAsShorts().intoArray(tags, found);
             at.add(byteOfOffset).selectFrom(bytes, after).reinterpretAsShorts().intoArray(offsets, found);
             at.reinterpretAsShorts().and((short) 0xff).add((short) base).intoArray(places, found);
-            found += at.lt((byte) BLOCK_BYTES).trueCount() >> 1;
+            found += (at.lt(last).trueCount() >> 1) + 1;
         }
         count = found;
         places[found] = (short) (length + entry.lane(0));
     }
 
     /**
-     * The same for processors that look up quickly only in one vector of 16 bytes. So the last tag in a vector points
-     * at itself, and a literal may pass over whole vectors.
+     * The same for processors that look up quickly only in one vector of 16 bytes. There a literal may pass over
+     * whole vectors.
      */
     private void findBySixteens(byte[] input, int start, int length) {
         short[] tags = this.tags;

@@ -5,14 +5,23 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 
-/** Decides whether Snappy is decoded with vectors, which lose on a processor that cannot shuffle a wide one's bytes. */
+/** Decides whether Snappy may be decoded with vectors, which lose on a processor that cannot shuffle a wide one's bytes. */
 public final class SnappyTrial {
     private static final int PAGE_BUFFER_BYTES = 96 << 10;
     private static final VectorTrial TRIAL = new VectorTrial("Snappy is decoded", length -> {
         byte[] stored = madeUpPage(length);
         byte[] page = new byte[PAGE_BUFFER_BYTES];
+        SnappyMoves byLists = SnappyMoves.forThisProcessor();
+        SnappyMoves bySteps = SnappyMoves.forThisProcessor();
+        bySteps.choice(false).record(false);
+        bySteps.choice(true).record(false);
         return vectors -> {
-            var _ = Snappy.decompress(new ByteCursor(stored, 0, stored.length), page, 0, length, true, vectors);
+            // Both loops of steps together are the mark, since SnappyChoice makes the close decisions.
+            SnappyMoves moves = vectors ? byLists : bySteps;
+            var _ = Snappy.decompress(new ByteCursor(stored, 0, stored.length), page, 0, length, false, moves);
+            if (!vectors) {
+                var _ = Snappy.decompress(new ByteCursor(stored, 0, stored.length), page, 0, length, true, moves);
+            }
         };
     });
 

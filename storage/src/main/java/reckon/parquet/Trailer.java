@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import reckon.plan.Plural;
 
 /** The end of a Parquet file, which says how long its footer is before all of that is read. */
 public final class Trailer {
@@ -30,7 +31,7 @@ public final class Trailer {
         this.file = file;
         long size = file.size();
         if (size < MAGIC.length + BYTES) {
-            throw new MalformedParquetException("it has only " + size + " bytes");
+            throw new MalformedParquetException("it has only " + Plural.of(size, "byte"));
         }
         int tailBytes = (int) Math.min(size, FIRST_READ_BYTES);
         tail = file.read(size - tailBytes, tailBytes);

@@ -1,6 +1,7 @@
 package reckon.parquet;
 
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 
 /** Builds one column's vectors from the values of its pages. NULLs are left out until {@link #finish}. */
@@ -11,15 +12,12 @@ sealed interface Values permits FixedValues, ByteValues {
     /** The dictionary's words, in the order of their codes. */
     Vector words();
 
-    /** The page holds {@code count} values in PLAIN encoding. */
-    void setPlain(ByteCursor page, int count);
+    void start(int rows, Scratch scratch);
 
-    void start(int rows);
+    /** Picks ascend within a page, also from one call to the next. */
+    void addPlain(DataPage page, Picks picks);
 
-    /** Indexes ascend within a page, also from one call to the next. */
-    void addPlain(int[] indexes, int count);
-
-    void addCoded(Runs codes, int[] indexes, int count);
+    void addCoded(Runs codes, Picks picks);
 
     Vector finish(int rows, boolean @Nullable [] nulls);
 

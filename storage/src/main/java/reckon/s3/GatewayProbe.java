@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -21,10 +22,8 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  * all uploads, and most of its traffic is what it takes as a gateway. The probe is unsigned and touches no disk, any answer
  * will do, and the upload goes on over its connection.
  */
-record GatewayProbe(SdkHttpClient http) {
+record GatewayProbe(SdkHttpClient http, Duration longestWait) {
     private static final int CANDIDATES = 4;
-
-    private static final long LONGEST_WAIT_MILLIS = 1_000;
 
     /** The index of the first to answer, of the one whose turn it is and some others. */
     int quickest(List<URI> gateways, int turn) throws InterruptedException {
@@ -34,7 +33,7 @@ record GatewayProbe(SdkHttpClient http) {
                 .distinct()
                 .limit(Math.min(CANDIDATES, gateways.size()))
                 .forEach(index -> ask(gateways.get(index), () -> answered.add(index)));
-        Integer first = answered.poll(LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        Integer first = answered.poll(longestWait.toMillis(), TimeUnit.MILLISECONDS);
         return first == null ? own : first;
     }
 

@@ -2,7 +2,10 @@ package reckon.s3;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +29,7 @@ import software.amazon.awssdk.awscore.internal.AwsErrorCode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -42,6 +46,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Gateways {
     private static final int FORBIDDEN = 403;
     private static final int MAX_ATTEMPTS = 12;
+    private static final int PROBES_IN_A_TIMEOUT = 10;
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(25);
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
     private static final Duration MAX_CONNECT_TIME = Duration.ofSeconds(2);
@@ -95,6 +100,10 @@ final class Gateways {
         all.forEach(Gateway::client);
     }
 
+    int count() {
+        return all.size();
+    }
+
     <T> T call(String what, S3Store.Request<T> request) {
         return persist(what, anyTurn(), Set.of(), gateway -> request.send(gateway.client()));
     }
@@ -106,18 +115,21 @@ final class Gateways {
 
     /** For a small request that does no harm if it is carried out twice at once, or once more much later. */
     <T> T race(String what, S3Store.Request<T> request) {
-        return all.size() == 1 ? call(what, request) : race(what, usualSmallNanos, request);
+        return all.size() == 1
+                ? call(what, request)
+                : race(what, usualSmallNanos, gateway -> request.send(gateway.client()));
     }
 
     /** For a read of a few megabytes. Behind one address, another connection may well reach another server. */
-    <T> T raceRead(String what, S3Store.Request<T> request) {
-        return race(what, usualReadNanos, request);
+    Download raceRead(QuickReads.Read read, S3Store.Request<Download> bySdk) {
+        return race(
+                "read " + read.object(), usualReadNanos, gateway -> gateway.quick.read(read, gateway.client(), bySdk));
     }
 
-    private <T> T race(String what, AtomicLong usualNanos, S3Store.Request<T> request) {
+    private <T> T race(String what, AtomicLong usualNanos, IOFunction<Gateway, T> request) {
         long startNanos = System.nanoTime();
         long patienceNanos = Math.max(PATIENCE.toNanos(), USUAL_TIMES * usualNanos.get());
-        T answer = race(what, anyTurn(), Race.unasked(patienceNanos), request);
+        T answer = raceCopies(what, anyTurn(), Race.unasked(patienceNanos), request);
         long nanos = Math.min(System.nanoTime() - startNanos, patienceNanos);
         usualNanos.updateAndGet(usual -> usual + (nanos - usual) / REMEMBERED);
         return answer;
@@ -129,12 +141,16 @@ final class Gateways {
      * @param turn consecutive ones go to the gateways in turn, at the first try
      */
     <T> T race(String what, int turn, Race race, S3Store.Request<T> request) {
+        return raceCopies(what, turn, race, gateway -> request.send(gateway.client()));
+    }
+
+    private <T> T raceCopies(String what, int turn, Race race, IOFunction<Gateway, T> request) {
         Map<Integer, Gateway> byCopy = new ConcurrentHashMap<>();
         IntFunction<T> send = copy -> persist(what, copy == 0 ? turn : anyTurn(), byCopy.values(), gateway -> {
             byCopy.put(copy, gateway);
             race.setWaitingForStore(true);
             try {
-                T answer = request.send(gateway.client());
+                T answer = request.apply(gateway);
                 IntStream.range(0, copy).mapToObj(byCopy::get).forEach(Gateway::shun);
                 return answer;
             } finally {
@@ -170,7 +186,7 @@ final class Gateways {
                 }
                 gateway.shun();
                 if (attempt == MAX_ATTEMPTS) {
-                    throw failure(Kind.TRANSIENT, what, e);
+                    throw failure(isOfTheNetwork(e) ? Kind.UNREACHABLE : Kind.TRANSIENT, what, e);
                 }
             }
             backOff(attempt, what);
@@ -183,7 +199,9 @@ final class Gateways {
                 .flatMap(gateway -> Stream.ofNullable(gateway.endpoint))
                 .toList();
         try {
-            return sound.size() > 1 ? new GatewayProbe(http).quickest(sound, turn) : turn;
+            return sound.size() > 1
+                    ? new GatewayProbe(http, settings.timeout().dividedBy(PROBES_IN_A_TIMEOUT)).quickest(sound, turn)
+                    : turn;
         } catch (InterruptedException e) {
             throw interrupted("choose a gateway", e);
         }
@@ -209,7 +227,19 @@ final class Gateways {
         if (e.isThrottlingException() || e.statusCode() == HttpStatusCode.SERVICE_UNAVAILABLE) {
             return Kind.THROTTLED;
         }
+        if (e.statusCode() == HttpStatusCode.BAD_GATEWAY || e.statusCode() == HttpStatusCode.GATEWAY_TIMEOUT) {
+            return Kind.UNREACHABLE;
+        }
         return isPassing(e) ? Kind.TRANSIENT : Kind.DATA;
+    }
+
+    /** A request can also fail by this machine's disk, or by what an object holds, and no wait mends those. */
+    private static boolean isOfTheNetwork(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof SocketException
+                        || cause instanceof SocketTimeoutException
+                        || cause instanceof UnknownHostException
+                        || cause instanceof ApiCallAttemptTimeoutException);
     }
 
     /**
@@ -263,6 +293,7 @@ final class Gateways {
 
     private final class Gateway {
         private final @Nullable URI endpoint;
+        private final QuickReads quick = new QuickReads(http, credentials, settings.region());
         private volatile long shunnedUntilNanos = System.nanoTime();
         private @Nullable S3Client client;
 

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /**
  * One request, which is sent again beside itself while it makes no headway. The first answer counts, and the other
@@ -29,23 +30,27 @@ final class Race {
     private final long patienceNanos;
     private final BooleanSupplier takeLeave;
     private final boolean interrupts;
+    private final LongSupplier clockNanos;
     private final Set<Thread> underWay = ConcurrentHashMap.newKeySet();
     private final Set<Thread> waitingForStore = ConcurrentHashMap.newKeySet();
-    private volatile long headwayNanos = System.nanoTime();
-    private volatile long tricklesUntilNanos = headwayNanos;
+    private volatile long headwayNanos;
+    private volatile long tricklesUntilNanos;
 
     /**
      * @param patienceNanos before the first repeat; later ones wait twice as long
      * @param takeLeave each true answer allows one repeat
      */
     Race(long patienceNanos, BooleanSupplier takeLeave) {
-        this(patienceNanos, takeLeave, true);
+        this(patienceNanos, takeLeave, true, System::nanoTime);
     }
 
-    private Race(long patienceNanos, BooleanSupplier takeLeave, boolean interrupts) {
+    Race(long patienceNanos, BooleanSupplier takeLeave, boolean interrupts, LongSupplier clockNanos) {
         this.interrupts = interrupts;
         this.patienceNanos = patienceNanos;
         this.takeLeave = takeLeave;
+        this.clockNanos = clockNanos;
+        headwayNanos = clockNanos.getAsLong();
+        tricklesUntilNanos = headwayNanos;
     }
 
     /**
@@ -54,15 +59,15 @@ final class Race {
      */
     static Race unasked(long patienceNanos) {
         AtomicInteger left = new AtomicInteger(MOST_REPEATS);
-        return new Race(patienceNanos, () -> left.getAndDecrement() > 0, false);
+        return new Race(patienceNanos, () -> left.getAndDecrement() > 0, false, System::nanoTime);
     }
 
     void madeHeadway() {
-        headwayNanos = System.nanoTime();
+        headwayNanos = clockNanos.getAsLong();
     }
 
     void sentSome() {
-        tricklesUntilNanos = System.nanoTime() + patienceNanos;
+        tricklesUntilNanos = clockNanos.getAsLong() + patienceNanos;
     }
 
     /** Called by a copy around each of its tries. One that is backing off from an error is not late. */
@@ -91,7 +96,7 @@ final class Race {
                         continue;
                     }
                 }
-                if (begun > 1 && System.nanoTime() - tricklesUntilNanos < 0) {
+                if (begun > 1 && clockNanos.getAsLong() - tricklesUntilNanos < 0) {
                     repeats.forEach(this::breakOff);
                     return answer.get();
                 }
@@ -109,7 +114,7 @@ final class Race {
 
     private boolean isLate(int begun) {
         return waitingForStore.containsAll(underWay)
-                && System.nanoTime() - headwayNanos > (begun == 1 ? 1 : 2) * patienceNanos;
+                && clockNanos.getAsLong() - headwayNanos > (begun == 1 ? 1 : 2) * patienceNanos;
     }
 
     private boolean findPlace(List<Thread> repeats, Semaphore places) {

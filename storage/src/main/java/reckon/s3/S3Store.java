@@ -32,14 +32,18 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * An object store. Any thread may call. Calls block, survive throttling, time-outs and lost gateways, and fail by a
  * {@link ReckonException}: transient if they gave up, and of the kind DATA if the store refused.
  */
 public final class S3Store {
+    private static final int SHORT_PAGE = 32;
     private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final String GONE = " was changed or deleted";
 
     /** It may be sent more than once, and must read all that it needs of the answer before it returns. */
     public interface Request<T> {
@@ -52,6 +56,9 @@ public final class S3Store {
 
     /** @param version the object's ETag */
     public record Listed(S3Address address, long bytes, String version) {}
+
+    /** @param next the token of the page after it, if there is one */
+    public record Page(List<Listed> objects, @Nullable String next) {}
 
     private static @Nullable S3Store shared;
 
@@ -85,6 +92,10 @@ public final class S3Store {
         }
     }
 
+    public int gatewayCount() {
+        return gateways.count();
+    }
+
     /** @param what completes the sentence "Cannot ..." */
     public <T> T call(String what, Request<T> request) {
         return gateways.call(what, request);
@@ -95,12 +106,33 @@ public final class S3Store {
         return pages(listing(bucket, prefix).build(), page -> objectsOf(bucket, page));
     }
 
-    /** As {@link #list}, but holds only a page at a time. */
-    public void forEach(String bucket, String prefix, Consumer<Listed> action) {
-        var _ = pages(listing(bucket, prefix).build(), page -> {
-            objectsOf(bucket, page).forEach(action);
-            return List.of();
-        });
+    /** Those of them that follow a key. */
+    public List<Listed> listFrom(String bucket, String prefix, String afterKey) {
+        return pages(listing(bucket, prefix).startAfter(afterKey).build(), page -> objectsOf(bucket, page));
+    }
+
+    /**
+     * One request for the objects whose keys start with the prefix.
+     *
+     * @param after only those that follow this key, unless it is empty. Their first page is short.
+     */
+    public Page page(String bucket, String prefix, String after, @Nullable String token) {
+        ListObjectsV2Request request = listing(bucket, prefix)
+                .startAfter(after.isEmpty() || token != null ? null : after)
+                .maxKeys(after.isEmpty() || token != null ? null : SHORT_PAGE)
+                .continuationToken(token)
+                .build();
+        ListObjectsV2Response page = ask(new S3Address(bucket, prefix), request);
+        return new Page(objectsOf(bucket, page), page.isTruncated() ? page.nextContinuationToken() : null);
+    }
+
+    /** One request for the prefixes of the folders right below a prefix that follow a key. */
+    public List<String> foldersAfter(String bucket, String prefix, String key) {
+        ListObjectsV2Request request =
+                listing(bucket, prefix).delimiter("/").startAfter(key).build();
+        return ask(new S3Address(bucket, prefix), request).commonPrefixes().stream()
+                .map(CommonPrefix::prefix)
+                .toList();
     }
 
     /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */
@@ -109,8 +141,7 @@ public final class S3Store {
                 .startAfter(key)
                 .maxKeys(atMost)
                 .build();
-        return objectsOf(
-                folder.bucket(), gateways.race("list " + folder, client -> whole(client.listObjectsV2(request))));
+        return objectsOf(folder.bucket(), ask(folder, request));
     }
 
     /** Whether the store refused this process's credentials, which says nothing of another machine's. */
@@ -118,6 +149,12 @@ public final class S3Store {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .anyMatch(cause ->
                         cause instanceof S3Exception refusal && refusal.statusCode() == HttpStatusCode.FORBIDDEN);
+    }
+
+    /** Whether a {@link #read} has failed since the object is not as it was. */
+    public static boolean isGone(ReckonException failure) {
+        return failure.kind() == ReckonException.Kind.DATA
+                && failure.getMessage().endsWith(GONE);
     }
 
     /** Empty if there is no such object. */
@@ -172,6 +209,10 @@ public final class S3Store {
                 .toList();
     }
 
+    private ListObjectsV2Response ask(S3Address place, ListObjectsV2Request request) {
+        return gateways.race("list " + place, client -> whole(client.listObjectsV2(request)));
+    }
+
     private static ListObjectsV2Response whole(ListObjectsV2Response page) throws EOFException {
         if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
             throw new EOFException("the listing does not say where it goes on");
@@ -190,36 +231,68 @@ public final class S3Store {
                         .toList());
     }
 
+    /** The keys and prefixes directly below a folder, which are asked for as they are taken. The first page is short. */
+    public Stream<String> children(S3Address folder) {
+        ListObjectsV2Request first =
+                listing(folder.bucket(), folder.folderPrefix()).delimiter("/").build();
+        return Stream.iterate(
+                        ask(folder, first.toBuilder().maxKeys(SHORT_PAGE).build()),
+                        Objects::nonNull,
+                        page -> page.isTruncated()
+                                ? ask(
+                                        folder,
+                                        first.toBuilder()
+                                                .continuationToken(page.nextContinuationToken())
+                                                .build())
+                                : null)
+                .flatMap(page -> Stream.concat(
+                        page.contents().stream().map(S3Object::key),
+                        page.commonPrefixes().stream().map(CommonPrefix::prefix)));
+    }
+
     private <T> List<T> pages(ListObjectsV2Request first, Function<ListObjectsV2Response, List<T>> contents) {
-        String what = "list " + new S3Address(first.bucket(), first.prefix());
+        S3Address place = new S3Address(first.bucket(), first.prefix());
         List<T> all = new ArrayList<>();
         String token = null;
         do {
             ListObjectsV2Request request =
                     first.toBuilder().continuationToken(token).build();
-            ListObjectsV2Response page = gateways.race(what, client -> whole(client.listObjectsV2(request)));
+            ListObjectsV2Response page = ask(place, request);
             all.addAll(contents.apply(page));
             token = page.isTruncated() ? page.nextContinuationToken() : null;
         } while (token != null);
         return all;
     }
 
-    /** Some bytes of one version of an object. It fails if the object is no longer that version. */
+    /**
+     * Some bytes of one version of an object. It fails if the object is no longer that version.
+     *
+     * @param version empty for any that has these bytes
+     */
     public Download read(S3Address object, String version, long position, int length) {
         String range = "bytes=" + position + "-" + (position + length - 1);
-        return gateways.raceRead("read " + object, client -> {
-            try (ResponseInputStream<GetObjectResponse> in = client.getObject(it ->
-                    it.bucket(object.bucket()).key(object.key()).range(range).ifMatch(version))) {
+        return gateways.raceRead(new QuickReads.Read(object, version, range, length), client -> {
+            try (ResponseInputStream<GetObjectResponse> in = client.getObject(it -> it.bucket(object.bucket())
+                    .key(object.key())
+                    .range(range)
+                    .ifMatch(version.isEmpty() ? null : version))) {
                 if (!Long.valueOf(length).equals(in.response().contentLength())) {
                     in.abort();
+                    String given = Objects.toString(in.response().contentRange(), "");
+                    if (version.isEmpty()
+                            && given.matches(".*/[0-9]{1,18}")
+                            && Long.parseLong(given.substring(given.indexOf('/') + 1)) < position + length) {
+                        throw new ReckonException(ReckonException.Kind.DATA, object + GONE);
+                    }
                     // The version has these bytes, so the answer was cut off or is not the store's.
                     throw new EOFException("the answer does not have " + range);
                 }
                 return new Download(in, length);
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED
+                        || (e.statusCode() == RANGE_NOT_SATISFIABLE && version.isEmpty())
                         || (e.statusCode() == NOT_FOUND && Gateways.isFromTheStore(e))) {
-                    throw new ReckonException(ReckonException.Kind.DATA, object + " was changed or deleted", e);
+                    throw new ReckonException(ReckonException.Kind.DATA, object + GONE, e);
                 }
                 throw e;
             }
@@ -271,7 +344,7 @@ public final class S3Store {
      * @param turn uploads with consecutive ones go to the gateways in turn
      * @param mayRepeat whether the store has room for a second copy of an upload that is late
      */
-    public S3Address uploadAnew(Path file, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat)
+    public Listed uploadAnew(Path file, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat)
             throws IOException {
         return uploads.uploadAnew(file, names, turn, mayRepeat);
     }

@@ -12,7 +12,7 @@ import java.util.List;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
 /** Takes reads and uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that keeps nothing. */
-final class StoreRehearsal {
+public final class StoreRehearsal {
     private static final String HOST = "127.0.0.1";
     private static final int UPLOADS = 60;
     private static final int BYTES = 2 << 20;
@@ -23,7 +23,7 @@ final class StoreRehearsal {
 
     private StoreRehearsal() {}
 
-    static void run() throws IOException {
+    public static void run() throws IOException {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", StoreRehearsal::answer);
         server.start();

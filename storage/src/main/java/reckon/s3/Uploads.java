@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,7 +32,6 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Response;
 
 /** Sends a file in one request, or in parts if it is large, so that a failure repeats only so much. */
 final class Uploads {
@@ -63,17 +63,17 @@ final class Uploads {
     }
 
     /** See {@link S3Store#uploadAnew}. A file that goes in parts is not raced, since that would repeat too much. */
-    S3Address uploadAnew(Path file, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat) throws IOException {
+    S3Store.Listed uploadAnew(Path file, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat)
+            throws IOException {
         long size = Files.size(file);
         if (size > partBytes) {
             S3Address object = names.get();
-            upload(file, object);
-            return object;
+            return new S3Store.Listed(object, size, upload(file, object));
         }
         return putAnew(() -> open(file, 0, size), size, names, turn, mayRepeat);
     }
 
-    S3Address putAnew(
+    S3Store.Listed putAnew(
             Supplier<InputStream> content, long size, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat) {
         Race race = new Race(Gateways.PATIENCE.toNanos(), mayRepeat);
         S3Address first = names.get();
@@ -82,11 +82,11 @@ final class Uploads {
         return gateways.race(
                 "write " + first, size < LEAST_PROBED_BYTES ? turn : gateways.quickestTurn(turn), race, client -> {
                     S3Address object = isFirst.getAndSet(false) ? first : names.get();
-                    confirmed(client.putObject(
+                    String version = confirmed(client.putObject(
                                     request.toBuilder().key(object.key()).build(),
                                     body(() -> watched(content.get(), race), size))
                             .eTag());
-                    return object;
+                    return new S3Store.Listed(object, size, version);
                 });
     }
 
@@ -106,16 +106,15 @@ final class Uploads {
         };
     }
 
-    void upload(Path file, S3Address object) throws IOException {
+    /** Returns its ETag, as do those below. */
+    String upload(Path file, S3Address object) throws IOException {
         long size = Files.size(file);
         if (size <= partBytes) {
-            put(object, body(file, 0, size));
-            return;
+            return put(object, body(file, 0, size));
         }
         for (int attempt = 1; ; attempt++) {
             try {
-                uploadInParts(file, size, object);
-                return;
+                return uploadInParts(file, size, object);
             } catch (ReckonException e) {
                 if (!(e.getCause() instanceof NoSuchUploadException) || attempt == MAX_UPLOADS) {
                     throw new IOException(e);
@@ -124,9 +123,9 @@ final class Uploads {
         }
     }
 
-    void put(S3Address object, RequestBody body) {
+    String put(S3Address object, RequestBody body) {
         PutObjectRequest request = request(object, body).build();
-        gateways.call(
+        return gateways.call(
                 "write " + object,
                 client -> confirmed(client.putObject(request, body).eTag()));
     }
@@ -147,7 +146,7 @@ final class Uploads {
                 .overrideConfiguration(deadlineFor(body.optionalContentLength().orElseThrow()));
     }
 
-    private void uploadInParts(Path file, long size, S3Address object) {
+    private String uploadInParts(Path file, long size, S3Address object) {
         String what = "write " + object;
         Map<String, String> mark = Map.of(MARK, UUID.randomUUID().toString());
         String id = gateways.call(
@@ -160,15 +159,18 @@ final class Uploads {
             for (long position = 0; position < size; position += partBytes) {
                 parts.add(uploadPart(file, object, id, parts.size() + 1, Math.min(partBytes, size - position)));
             }
-            gateways.<S3Response>call(what, client -> {
+            return gateways.call(what, client -> {
                 try {
-                    return client.completeMultipartUpload(it -> it.bucket(object.bucket())
-                            .key(object.key())
-                            .uploadId(id)
-                            .multipartUpload(upload -> upload.parts(parts)));
+                    return Objects.requireNonNullElse(
+                            client.completeMultipartUpload(it -> it.bucket(object.bucket())
+                                            .key(object.key())
+                                            .uploadId(id)
+                                            .multipartUpload(upload -> upload.parts(parts)))
+                                    .eTag(),
+                            "");
                 } catch (NoSuchUploadException e) {
                     // So the store also answers the repeat of a request that worked.
-                    return withMark(client, object, mark).orElseThrow(() -> e);
+                    return withMark(client, object, mark).orElseThrow(() -> e).eTag();
                 }
             });
         } catch (ReckonException e) {

@@ -17,7 +17,7 @@ import reckon.plan.index.Claims;
  * has the Parquet files of one run and index, and a list of their checksums, which is written last. Calls block.
  */
 public final class ClaimFiles {
-    private static final StoredFormat FORMAT = new StoredFormat(1);
+    private static final StoredFormat FORMAT = new StoredFormat(2, 1);
     private static final String LIST = "_files";
 
     /** What differs between a folder and an object store. Names are those of records. */

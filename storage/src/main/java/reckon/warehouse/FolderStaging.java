@@ -24,11 +24,6 @@ final class FolderStaging implements Staging {
     }
 
     @Override
-    public Path folder() {
-        return folder;
-    }
-
-    @Override
     public File create(String table, String attempt, int task) {
         try {
             disk.createFolders(folder);
@@ -42,7 +37,7 @@ final class FolderStaging implements Staging {
             disk.sync(folder);
             disk.sync(staging);
             disk.sync(Objects.requireNonNull(staging.getParent()));
-            return Tail.describe(path, table, path.toString(), rows);
+            return Tail.describe(path, table, path.toString(), null, rows);
         });
     }
 }

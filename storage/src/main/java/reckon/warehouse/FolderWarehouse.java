@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -146,7 +147,7 @@ final class FolderWarehouse implements Warehouse {
     @Override
     public boolean isBarred(Receipt receipt) {
         return markerAt(layout.run(receipt.key()))
-                .filter(marker -> marker.isOf(receipt))
+                .filter(marker -> marker.bars(receipt))
                 .isPresent();
     }
 
@@ -264,6 +265,28 @@ final class FolderWarehouse implements Warehouse {
             return missing;
         } catch (IOException e) {
             throw ReckonException.of("examine the staged files of " + layout.warehouse(), e);
+        }
+    }
+
+    @Override
+    public List<Optional<FileVersion>> versionsOf(Published run) {
+        List<List<OutputFile>> batches = run.files().stream()
+                .gather(Gatherers.windowFixed(FILES_A_THREAD))
+                .toList();
+        return Requests.forEach(batches, batch -> Lists.map(batch, FolderWarehouse::versionOf)).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static Optional<FileVersion> versionOf(OutputFile file) {
+        try {
+            BasicFileAttributes found = Files.readAttributes(Path.of(file.location()), BasicFileAttributes.class);
+            return Optional.of(new FileVersion(
+                    found.size(), Long.toString(found.lastModifiedTime().toMillis())));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw ReckonException.of("examine " + file.location(), e);
         }
     }
 

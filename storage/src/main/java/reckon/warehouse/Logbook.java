@@ -43,7 +43,8 @@ public final class Logbook {
     static final String IDENTITY = "identity.json";
     private static final String PREFIX = "log-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)-([0-9]{10})\\.json");
-    private static final StoredFormat FORMAT = new StoredFormat(2, 1);
+    private static final StoredFormat FORMAT = new StoredFormat(3, 1);
+    private static final int LISTED_WHOLE = 128;
 
     /**
      * @param nonce tells a writer its own entry from an equal one
@@ -133,7 +134,7 @@ public final class Logbook {
         String id = identity().orElse("");
         SortedMap<Long, String> own = new TreeMap<>();
         List<String> names = new ArrayList<>();
-        for (String name : records.names(PREFIX)) {
+        for (String name : namesFor(known, id)) {
             Matcher parts = NAME.matcher(name);
             if (parts.matches() && parts.group(1).equals(id)) {
                 own.put(Long.valueOf(parts.group(2)), name);
@@ -152,6 +153,17 @@ public final class Logbook {
         Entry last =
                 entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
         return new Reading(entries, last, length, List.copyOf(damage.values()));
+    }
+
+    /** Of a long logbook that still has the known entry, only the end is listed. */
+    private List<String> namesFor(@Nullable WarehouseMark known, String id) {
+        if (known != null && known.warehouseId().equals(id) && known.entry() > LISTED_WHOLE) {
+            List<String> end = records.namesAfter(PREFIX + id, nameOf(id, known.entry() - 1));
+            if (end.contains(nameOf(id, known.entry()))) {
+                return end;
+            }
+        }
+        return records.names(PREFIX);
     }
 
     private Optional<Entry> unlessDamaged(String name, Map<String, String> damage) {

@@ -24,7 +24,7 @@ import tools.jackson.databind.DeserializationFeature;
  */
 record Manifest(int format, Receipt receipt, List<OutputFile> files) {
     static final String FILE_NAME = "_run.json";
-    private static final StoredFormat FORMAT = new StoredFormat(3, 1);
+    private static final StoredFormat FORMAT = new StoredFormat(4, 1);
 
     Manifest(Receipt receipt, List<OutputFile> files) {
         this(FORMAT.version(), receipt, files);
@@ -41,6 +41,13 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
 
     boolean isOf(Receipt run) {
         return receipt.runId().equals(run.runId());
+    }
+
+    /** A void run keeps its key, even if its marker is all that the loss of a ledger has left of it. */
+    boolean bars(Receipt run) {
+        return isOf(run)
+                ? isMarker()
+                : receipt.retention() == Retention.VOID && receipt.key().equals(run.key());
     }
 
     byte[] bytes() {

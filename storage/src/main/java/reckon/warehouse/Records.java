@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import java.util.List;
 import java.util.Optional;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 
@@ -33,6 +34,11 @@ public interface Records {
 
     /** Sorted. */
     List<String> names(String prefix);
+
+    /** Of those, the ones that sort after this name. */
+    default List<String> namesAfter(String prefix, String name) {
+        return Lists.filter(names(prefix), other -> other.compareTo(name) > 0);
+    }
 
     /** Does nothing if there is no such record. */
     void delete(String name);

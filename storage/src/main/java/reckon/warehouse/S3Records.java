@@ -31,7 +31,19 @@ record S3Records(S3Store store, LockedObjects objects, S3Address folder) impleme
 
     @Override
     public List<String> names(String prefix) {
-        return store.list(folder.bucket(), folder.resolve(prefix).key()).stream()
+        return namesOf(store.list(folder.bucket(), folder.resolve(prefix).key()));
+    }
+
+    @Override
+    public List<String> namesAfter(String prefix, String name) {
+        return namesOf(store.listFrom(
+                folder.bucket(),
+                folder.resolve(prefix).key(),
+                folder.resolve(name).key()));
+    }
+
+    private List<String> namesOf(List<S3Store.Listed> objects) {
+        return objects.stream()
                 .map(object ->
                         object.address().key().substring(folder.folderPrefix().length()))
                 .sorted()

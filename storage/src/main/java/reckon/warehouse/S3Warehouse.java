@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,9 @@ import reckon.s3.S3Store;
  * request at any later time, so that object is never deleted: a marker takes its place, on which such a write fails.
  */
 final class S3Warehouse implements Warehouse {
+    /** Their names are used again, since a store may forbid deletion. But it takes the writes to one name in turn, and all workers may start at once. */
+    private static final int PROBES = 1024;
+
     private static final Logger LOG = LoggerFactory.getLogger(S3Warehouse.class);
 
     private final S3Store store;
@@ -88,7 +92,7 @@ final class S3Warehouse implements Warehouse {
                     address, Manifest.marker(receipt.withoutNumbers()).bytes());
         }
         return readAny(address, false)
-                .filter(found -> found.isOf(receipt))
+                .filter(found -> found.isOf(receipt) || found.bars(receipt))
                 .orElseThrow(() -> Manifest.inTheWayOfAMarker(address.toString()))
                 .isMarker();
     }
@@ -96,7 +100,7 @@ final class S3Warehouse implements Warehouse {
     @Override
     public boolean isBarred(Receipt receipt) {
         return readAny(layout.manifest(receipt.key()), false)
-                .filter(found -> found.isOf(receipt) && found.isMarker())
+                .filter(found -> found.bars(receipt))
                 .isPresent();
     }
 
@@ -114,6 +118,11 @@ final class S3Warehouse implements Warehouse {
     @Override
     public List<OutputFile> missing(String runId, List<OutputFile> files) {
         return S3Confirmation.missing(store, layout.data(runId), layout.here(files));
+    }
+
+    @Override
+    public List<Optional<FileVersion>> versionsOf(Published run) {
+        return S3Confirmation.versionsOf(store, layout.data(run.receipt().runId()), run.files());
     }
 
     /** The manifest goes first, so that no reader follows it to a part of the run. */
@@ -207,6 +216,26 @@ final class S3Warehouse implements Warehouse {
         returned.forEach(this::mark);
     }
 
+    /** Only the manifest in a run's own place can name its files. What is retired is left to {@link #collect}. */
+    @Override
+    public void collectAfter(Map<String, String> keysByRunId, Function<String, RunFate> fateOfRunId) {
+        keysByRunId.forEach((runId, key) -> {
+            RunFate fate = sweeps.isDue(runId) ? fateOfRunId.apply(runId) : RunFate.OPEN;
+            if (fate == RunFate.OPEN) {
+                return;
+            }
+            Contents place = contentsOf(List.of(Names.encode(key)));
+            Optional<Receipt> own = place.receipts().stream()
+                    .filter(receipt -> receipt.runId().equals(runId))
+                    .findFirst();
+            own.ifPresent(this::tidyPublished);
+            if (own.isEmpty() && fate == RunFate.FAILED && place.damaged().isEmpty()) {
+                tidy(runId, List.of());
+            }
+            sweeps.putOff(runId);
+        });
+    }
+
     private void tidyPublished(Receipt receipt) {
         S3Address address = layout.manifest(receipt.key());
         try {
@@ -269,8 +298,10 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public void checkWritable() {
-        // One name for all, since the store may forbid deletion. The answer that it exists shows the permission too.
-        var _ = records().create("probe", new byte[1]);
+        // The answer that it exists shows the permission too.
+        var _ = records()
+                .within("probes")
+                .create(Integer.toString(ThreadLocalRandom.current().nextInt(PROBES)), new byte[1]);
     }
 
     private Optional<Manifest> read(S3Address address, boolean withFiles) {

@@ -37,8 +37,10 @@ public interface Staging {
                 : new FolderStaging(new FolderLayout(Path.of(settings.warehouse())), settings.runId());
     }
 
-    /** The folder under which every {@link File#path} lies, for confining a database to it. */
-    Path folder();
+    /** The size at which a task should go on in another file. */
+    default long fileBytes() {
+        return Long.MAX_VALUE;
+    }
 
     /**
      * A new file at each call, whatever the arguments.

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.TaskReport.OutputFile;
 
 /**
@@ -27,7 +28,8 @@ public final class Tail {
         return crc.getValue();
     }
 
-    static OutputFile describe(Path file, String table, String location, long rows) throws IOException {
+    static OutputFile describe(Path file, String table, String location, @Nullable String version, long rows)
+            throws IOException {
         long bytes = Files.size(file);
         try (CheckedInputStream in =
                 new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file), BYTES), new CRC32C())) {
@@ -40,7 +42,9 @@ public final class Tail {
                     bytes,
                     tail,
                     (int) in.getChecksum().getValue(),
-                    Files.getLastModifiedTime(file).toMillis());
+                    Files.getLastModifiedTime(file).toMillis(),
+                    version,
+                    Outlines.of(file).orElse(null));
         }
     }
 }

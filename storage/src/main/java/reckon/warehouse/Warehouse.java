@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import reckon.plan.Comparisons;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.RunFate;
+import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.Trials;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -43,6 +47,15 @@ public interface Warehouse {
         return new S3Warehouse(store, S3Layout.of(address));
     }
 
+    /** What the paths of a source of earlier runs are relative to. */
+    static String rootOf(SourceSpec spec, String address) {
+        return Comparisons.tableOf(spec)
+                        .filter(table -> Trials.isTrial(table.runId()))
+                        .isPresent()
+                ? stagingOf(address)
+                : address;
+    }
+
     /** The folder or prefix that has the files of runs that are not published. */
     static String stagingOf(String address) {
         try {
@@ -65,6 +78,9 @@ public interface Warehouse {
     /** Those of a run's staged files that are not there with their size. */
     List<OutputFile> missing(String runId, List<OutputFile> files);
 
+    /** For each of the run's files, what is in its place now. It opens none. */
+    List<Optional<FileVersion>> versionsOf(Published run);
+
     /** Whether the run is visible, with every file that its manifest names. */
     boolean shows(Receipt receipt);
 
@@ -77,7 +93,7 @@ public interface Warehouse {
      */
     boolean bar(Receipt receipt);
 
-    /** Whether the run's place holds its marker. */
+    /** Whether the run's place holds its marker, or that of another void run of its key. */
     boolean isBarred(Receipt receipt);
 
     /** Records a run as retired or void, as its receipt says, and then deletes whatever is left of its files. */
@@ -112,6 +128,15 @@ public interface Warehouse {
 
     /** Deletes the staged files that no run will ever publish, and never those of an open run. */
     void collect(Function<String, RunFate> fateOfRunId);
+
+    /**
+     * As {@link #collect}, at a cost that does not grow with the warehouse, and perhaps only for these runs.
+     *
+     * @param keysByRunId of the latest runs
+     */
+    default void collectAfter(Map<String, String> keysByRunId, Function<String, RunFate> fateOfRunId) {
+        collect(fateOfRunId);
+    }
 
     /** Fails unless files can be staged and published from this machine. */
     void checkWritable();

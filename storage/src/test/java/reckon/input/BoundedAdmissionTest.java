@@ -6,8 +6,6 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.io.ByteArrayOutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,8 +22,10 @@ class BoundedAdmissionTest extends InputFixture {
         input.copy("SELECT repeat('x', 20000) AS text FROM range(2500)", name);
         Source source = input.pin(name);
         try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
-            List<Path> files = catalog.sample(source);
-            assertThat(files.stream().mapToLong(file -> file.toFile().length()).sum())
+
+            assertThat(catalog.sample(source).stream()
+                            .mapToLong(sample -> sample.rows().length)
+                            .sum())
                     .isBetween(1L << 20, 17L << 20);
         }
     }

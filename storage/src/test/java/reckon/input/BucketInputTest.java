@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Queries;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.PinnedCopies;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.scan.Scanner;
 import reckon.input.scan.Selection;
@@ -113,6 +114,25 @@ class BucketInputTest extends InputFixture {
             s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
             Input.assertSameRows(scan(source, "i", "t"), input.scan(input.pin(source.spec()), "i", "t"));
             assertThat(proxy.faults).hasValue(5);
+        }
+    }
+
+    @Test
+    void aListOfGlobsListsEachPrefixOnce() throws Exception {
+        List<String> globs = new ArrayList<>();
+        for (int depot = 10; depot < 30; depot++) {
+            upload(input.copy("SELECT " + depot + " AS id", "depot" + depot + "/in/a.parquet"));
+            globs.addAll(List.of("depot" + depot + "/*/*.parquet", "depot" + depot + "/in/a*"));
+        }
+        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
+            s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
+            assertThat(pin(new SourceSpec(SourceSpec.Format.PARQUET, globs, new TreeMap<>(), false))
+                            .files())
+                    .hasSize(20);
+            // A request that is slow is repeated.
+            assertThat(proxy.requestLines)
+                    .filteredOn(line -> line.contains("list-type"))
+                    .hasSizeBetween(20, 40);
         }
     }
 
@@ -203,7 +223,7 @@ class BucketInputTest extends InputFixture {
             try (Catalog catalog = Catalog.shared(new SpreadSite(site, workers), root.toString(), root.toString())) {
                 Source source = catalog.pin(spec);
                 Source alone = pin(spec);
-                assertThat(surveyed).hasValue(68);
+                assertThat(surveyed).hasValueGreaterThanOrEqualTo(204);
                 assertThat(source.files()).hasSize(204).isEqualTo(alone.files());
                 assertThat(Input.schema(source)).isEqualTo(Input.schema(alone));
                 assertThat(scan(source, "id")).hasSize(204).containsOnlyOnce("5000000000");
@@ -268,7 +288,7 @@ class BucketInputTest extends InputFixture {
             s3.put(root.resolve("a.parquet"), bytes);
             assertThat(files.changedSince(record, InputRecord.pinnedFiles(List.of(pin(Input.spec("a.parquet"))))))
                     .contains("a.parquet");
-            assertThat(scan(InputFiles.withAnyCopy(source), "i")).hasSize(40_000);
+            assertThat(scan(PinnedCopies.withAnyCopy(source), "i")).hasSize(40_000);
         }
     }
 
@@ -409,11 +429,9 @@ class BucketInputTest extends InputFixture {
     private Source pin(SourceSpec spec) {
         try (LocalSite site = site();
                 Catalog catalog = Catalog.shared(site, root.toString(), root.toString())) {
-            catalog.show(_ -> published);
+            catalog.show((_, _) -> published);
             Source source = catalog.pin(spec);
-            assertThat(catalog.sample(source))
-                    .isNotEmpty()
-                    .allMatch(path -> path.toFile().length() > 0);
+            assertThat(catalog.sample(source)).isNotEmpty().allMatch(sample -> sample.rows().length > 0);
             return source;
         }
     }

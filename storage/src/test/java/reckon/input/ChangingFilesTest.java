@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,17 +25,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.PinnedCopies;
 import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.ReadHash;
 import reckon.input.scan.Scanner;
 import reckon.input.scan.Selection;
+import reckon.input.scan.Vouchers;
 import reckon.input.store.FolderFile;
 import reckon.input.store.FolderStore;
+import reckon.input.store.InputRoots;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.parquet.Footer;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.FileRead;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Scanned;
 
@@ -112,7 +118,7 @@ class ChangingFilesTest extends InputFixture {
                 "monday", "monday/lines/0.parquet", new OutputFile("lines", "monday/lines/0.parquet", 1, 1));
         Files.createSymbolicLink(input.root.resolve("monday"), input.root.resolve("monday"));
         try (Catalog catalog = Catalog.shared(input.site, "", input.root.toString())) {
-            catalog.show(_ -> List.of(file));
+            catalog.show((_, _) -> List.of(file));
             assertFails(TRANSIENT, () -> catalog.pin(billed), "Cannot read", "monday");
         }
     }
@@ -183,7 +189,7 @@ class ChangingFilesTest extends InputFixture {
         Files.setLastModifiedTime(small, FileTime.fromMillis(System.currentTimeMillis() + 5_000));
         assertFails(DATA, () -> input.scan(first), "a.csv has changed");
         assertThat(input.scan(second)).containsExactly("1");
-        assertThat(input.scan(InputFiles.withAnyCopy(first))).hasSize(500_000);
+        assertThat(input.scan(PinnedCopies.withAnyCopy(first))).hasSize(500_000);
     }
 
     @Test
@@ -193,14 +199,53 @@ class ChangingFilesTest extends InputFixture {
         Source source = input.pin("a.csv");
         Scanned before = scanned(source, () -> {});
         swap(file, text);
-        assertThat(InputFiles.haveEqualStamps(List.of(source), List.of(input.pin("a.csv"))))
+        assertThat(PinnedCopies.haveEqualStamps(List.of(source), List.of(input.pin("a.csv"))))
                 .isFalse();
-        assertThat(InputFiles.haveEqualStamps(List.of(input.pin("a.csv")), List.of(input.pin("a.csv"))))
+        assertThat(PinnedCopies.haveEqualStamps(List.of(input.pin("a.csv")), List.of(input.pin("a.csv"))))
                 .isTrue();
         assertThat(mixed(source, before, scanned(source, () -> {}))).isEmpty();
         Scanned during = scanned(source, () -> swap(file, text.substring(0, 100_000) + "2" + text.substring(100_001)));
         assertThat(mixed(source, during)).contains("a.csv");
         assertThat(mixed(source, before, scanned(source, () -> {}))).contains("a.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyThatWasNotPinnedIsReadOnlyIfItHasTheBytesOfItsVoucher(boolean fromAScan) throws Exception {
+        String text = "a\n" + "1\n".repeat(500_000);
+        Path file = input.write("a.csv", text);
+        Source source = input.pin("a.csv");
+        var vouchers = new Vouchers(InputRoots.anywhere(), input.root.toString());
+        List<Integer> files = List.of(0);
+        List<FileRead> voucher = fromAScan ? scanned(source, () -> {}).reads() : vouchers.issue(source, files);
+
+        // It has the size, the fingerprint and the time that were pinned.
+        swap(file, text.substring(0, 100_000) + "2" + text.substring(100_001));
+        assertFails(UNREADABLE, () -> vouchers.accept(source, files, voucher), "a.csv differs");
+
+        swap(file, text);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
+        assertFails(UNREADABLE, () -> vouchers.issue(source, files), "a.csv differs");
+        assertFails(UNREADABLE, () -> vouchers.accept(source, files, List.of()), "No pinned copy");
+        Vouchers.Accepted accepted = vouchers.accept(source, files, voucher);
+        FileRead read = scanned(accepted.source(), () -> {}).reads().getFirst();
+        assertThat(accepted.asPinned(read).stamp()).isEqualTo(voucher.getFirst().stamp());
+
+        swap(file, text);
+        FileRead afterAChange = scanned(accepted.source(), () -> {}).reads().getFirst();
+        assertFails(UNREADABLE, () -> accepted.asPinned(afterAChange), "a.csv has changed");
+    }
+
+    @Test
+    void aVoucherDoesNotCoverBytesThatWereNotRead() throws Exception {
+        input.write("a.csv", "a\n" + "1\n".repeat(500_000));
+        Source source = input.pin("a.csv");
+        FileRead whole = scanned(source, () -> {}).reads().getFirst();
+        var header = new ReadHash(source.files().getFirst().bytes());
+        header.add(0, ByteBuffer.wrap(new byte[] {'a', '\n'}));
+        Vouchers.Accepted accepted = new Vouchers(InputRoots.anywhere(), input.root.toString())
+                .accept(source, List.of(0), List.of(header.result("a.csv", whole.stamp())));
+        assertFails(UNREADABLE, () -> accepted.asPinned(whole), "More was read of a.csv");
     }
 
     private void swap(Path file, String text) throws IOException {

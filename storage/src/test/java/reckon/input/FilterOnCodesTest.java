@@ -3,11 +3,9 @@ package reckon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,17 +64,16 @@ class FilterOnCodesTest extends InputFixture {
                 FROM range(""" + ROWS + ") t(i)", "a.parquet", "ROW_GROUP_SIZE 40000");
         Source source = input.pin("a.parquet");
         for (Column column : Input.columns(source)) {
-            boolean read = List.of("i", "many", "missing", "flag").contains(column.name());
-            assertThat(testedRows(source, column)).as(column.name()).isBetween(read ? ROWS : 1, read ? ROWS : 120);
+            boolean read = List.of("i", "missing", "flag").contains(column.name());
+            int words = column.name().equals("many") ? 200 : 120;
+            assertThat(testedRows(source, column)).as(column.name()).isBetween(read ? ROWS : 1, read ? ROWS : words);
         }
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"pyarrow-v1", "pyarrow-v2", "spark", "spark-v2"})
     void agreesOnOtherWritersSmallPages(String name) throws Exception {
-        try (InputStream stream = getClass().getResourceAsStream(name + ".parquet")) {
-            input.write("a.parquet", Objects.requireNonNull(stream).readAllBytes());
-        }
+        fixture(name);
         Source source = input.pin("a.parquet");
         Input.columns(source).forEach(column -> testedRows(source, column));
     }

@@ -21,8 +21,10 @@ import reckon.columns.Vectors;
 import reckon.input.catalog.Catalog;
 import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
+import reckon.input.store.Scratch;
 import reckon.plan.Column;
 import reckon.plan.Json;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
@@ -129,8 +131,13 @@ public final class Input implements AutoCloseable {
     }
 
     public List<String> sampleRows(Catalog catalog, Source source) {
-        List<String> files = catalog.sample(source).stream().map(Path::toString).toList();
-        return expected(source, "FROM read_parquet(" + Sql.list(files) + ")");
+        List<Path> files =
+                Lists.map(catalog.sample(source), sample -> Scratch.write(Scratch.newPath(".parquet"), sample.rows()));
+        try {
+            return expected(source, "FROM read_parquet(" + Sql.list(Lists.map(files, Path::toString)) + ")");
+        } finally {
+            files.forEach(Scratch::delete);
+        }
     }
 
     public String stockReader(SourceSpec spec) {

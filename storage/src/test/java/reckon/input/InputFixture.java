@@ -2,6 +2,7 @@ package reckon.input;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.InputStream;
 import java.nio.file.Path;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -28,5 +29,13 @@ public abstract class InputFixture {
                 .hasMessageContainingAll(parts)
                 .extracting("kind")
                 .isEqualTo(kind);
+    }
+
+    byte[] fixture(String name) throws Exception {
+        try (InputStream stream = InputFixture.class.getResourceAsStream(name + ".parquet")) {
+            byte[] bytes = stream.readAllBytes();
+            input.write("a.parquet", bytes);
+            return bytes;
+        }
     }
 }

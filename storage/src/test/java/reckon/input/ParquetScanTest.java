@@ -3,7 +3,6 @@ package reckon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,13 +192,5 @@ class ParquetScanTest extends InputFixture {
             }
         }
         assertThat(noticed).isGreaterThan(30);
-    }
-
-    private byte[] fixture(String name) throws Exception {
-        try (InputStream stream = getClass().getResourceAsStream(name + ".parquet")) {
-            byte[] bytes = stream.readAllBytes();
-            input.write("a.parquet", bytes);
-            return bytes;
-        }
     }
 }

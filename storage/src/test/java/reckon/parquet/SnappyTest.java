@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,7 +22,11 @@ class SnappyTest {
         NUMBERS,
         TEXT,
         VECTORS_BY_BLOCKS,
-        VECTORS_BY_SIXTEENS
+        VECTORS_BY_SIXTEENS,
+        VECTORS_BY_STEPS,
+        NUMBERS_BY_BLOCKS,
+        NUMBERS_BY_SIXTEENS,
+        NUMBERS_BY_STEPS
     }
 
     private final Random random = new Random(11);
@@ -40,6 +45,35 @@ class SnappyTest {
             byte[] plain = repetitive(trial % 100 == 0 ? 200_000 : trial);
             assertThat(ours(compress(plain), plain.length, way)).isEqualTo(plain);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void restoresSortedNumbersAndReadsThemExactlyWhenDamaged(Way way) {
+        for (int trial = 0; trial < 600; trial++) {
+            byte[] plain = sorted(trial % 100 == 0 ? 60_000 : 1 + trial);
+            byte[] stored = compress(plain);
+            assertThat(ours(stored, plain.length, way)).isEqualTo(plain);
+            stored[random.nextInt(stored.length)] ^= (byte) (1 << random.nextInt(8));
+            plainly(stored, plain.length)
+                    .ifPresentOrElse(
+                            expected ->
+                                    assertThat(ours(stored, plain.length, way)).isEqualTo(expected),
+                            () -> assertThatThrownBy(() -> ours(stored, plain.length, way))
+                                    .isInstanceOfAny(MalformedParquetException.class, IndexOutOfBoundsException.class));
+        }
+    }
+
+    private byte[] sorted(int values) {
+        byte[] bytes = new byte[values * Long.BYTES];
+        int repeats = 1 << random.nextInt(5);
+        long step = 2L << random.nextInt(36);
+        long value = random.nextLong() >>> random.nextInt(64);
+        for (int at = 0; at < bytes.length; at += Long.BYTES) {
+            value += random.nextInt(repeats) == 0 ? random.nextLong(1, step) : 0;
+            ByteCursor.putLong(bytes, at, value);
+        }
+        return bytes;
     }
 
     @ParameterizedTest
@@ -164,6 +198,18 @@ class SnappyTest {
         return target;
     }
 
+    private int inPieces(byte[] stored, Function<byte[], Snappy> decoder) {
+        byte[] piece = new byte[2 * Snappy.MOST_LEFT_BYTES + random.nextInt(1 << random.nextInt(15))];
+        Snappy snappy = decoder.apply(piece);
+        for (int at = 0, end = 0; end < stored.length; ) {
+            end = Math.min(stored.length, at + piece.length);
+            System.arraycopy(stored, at, piece, 0, end - at);
+            at += snappy.decode(0, end - at, end == stored.length);
+            assertThat(end - at).isBetween(0, Snappy.MOST_LEFT_BYTES);
+        }
+        return snappy.produced();
+    }
+
     /** Bytes lie around the input and the output, as in a page, and the room after the output varies. */
     private byte[] ours(byte[] stored, int length, Way way) {
         byte[] input = new byte[5 + stored.length + random.nextInt(3) * 100];
@@ -173,8 +219,18 @@ class SnappyTest {
         ByteCursor cursor = new ByteCursor(input, 5, 5 + stored.length);
         SnappyMoves moves = way == Way.NUMBERS || way == Way.TEXT
                 ? null
-                : kept.computeIfAbsent(way, _ -> new SnappyMoves(way == Way.VECTORS_BY_BLOCKS));
-        if (Snappy.decompress(cursor, target, 3, length, way == Way.NUMBERS, moves) != length) {
+                : kept.computeIfAbsent(way, _ -> new SnappyMoves(way.name().endsWith("BLOCKS")));
+        boolean numbers = way.name().startsWith("NUMBERS");
+        if (moves != null) {
+            moves.choice(numbers).record(!way.name().endsWith("STEPS"));
+            for (int looks = random.nextInt(200); looks > 0; looks--) {
+                var _ = moves.choice(numbers).isHeatDue();
+            }
+        }
+        int produced = random.nextBoolean()
+                ? Snappy.decompress(cursor, target, 3, length, numbers, moves)
+                : inPieces(stored, piece -> new Snappy(piece, target, 3, length, numbers, moves));
+        if (produced != length) {
             throw new MalformedParquetException("it has another length");
         }
         assertThat(Arrays.copyOf(target, 3)).isEqualTo(before);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,7 +54,9 @@ class LateRequestsTest {
         try (FaultyProxy one = proxy(spoilsFirst);
                 FaultyProxy other = proxy(spoilsFirst)) {
             S3Store store = new S3Store(server.settings(NEVER, one.endpoint(), other.endpoint()));
-            S3Address object = upload(store, () -> true);
+            // One repeat, which cannot reach the fault before the first try does.
+            AtomicBoolean repeated = new AtomicBoolean();
+            S3Address object = upload(store, () -> requests.get() > 0 && !repeated.getAndSet(true));
             assertThat(object.key()).isNotEqualTo("try-0");
             assertThat(server.store().parse(object, InputStream::readAllBytes)).contains(bytes);
 
@@ -117,6 +120,7 @@ class LateRequestsTest {
 
     private S3Address upload(S3Store store, BooleanSupplier mayRepeat) throws IOException {
         Path file = Files.write(folder.resolve("file"), bytes);
-        return store.uploadAnew(file, () -> bucket.resolve("try-" + names.getAndIncrement()), 0, mayRepeat);
+        return store.uploadAnew(file, () -> bucket.resolve("try-" + names.getAndIncrement()), 0, mayRepeat)
+                .address();
     }
 }

@@ -1,15 +1,17 @@
 package reckon.s3;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
 import reckon.testing.Tool;
 
@@ -18,22 +20,17 @@ public final class LocalS3 {
     private static final String USER = "reckon";
     private static final String PASSWORD = "reckon-test";
     private static final AtomicInteger BUCKETS = new AtomicInteger();
+    private static final Pattern READY = Pattern.compile("API: (http://127\\.0\\.0\\.1:\\d+)\\s");
     private static LocalS3 shared;
 
     private final URI endpoint;
 
     private LocalS3(Path program) throws IOException {
         Path folder = Files.createTempDirectory("reckon-minio");
-        String address;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + free.getLocalPort();
-        }
-        endpoint = URI.create("http://" + address);
         ProcessBuilder builder = new ProcessBuilder(
                         program.toString(),
                         "server",
-                        "--quiet",
-                        "--address=" + address,
+                        "--address=127.0.0.1:0",
                         "--certs-dir=" + folder.resolve("certs"),
                         folder.resolve("data").toString())
                 .redirectErrorStream(true)
@@ -50,6 +47,20 @@ public final class LocalS3 {
             process.destroyForcibly().onExit().join();
             FileUtils.deleteQuietly(folder.toFile());
         }));
+        endpoint = awaitEndpoint(process, folder.resolve("log"));
+    }
+
+    /** It names its address once it is ready. */
+    private static URI awaitEndpoint(Process process, Path log) throws IOException {
+        long giveUp = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (process.isAlive() && System.nanoTime() - giveUp < 0) {
+            Matcher ready = READY.matcher(Files.readString(log, StandardCharsets.ISO_8859_1));
+            if (ready.find()) {
+                return URI.create(ready.group(1));
+            }
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+        throw new IOException("MinIO did not start: " + Files.readString(log));
     }
 
     /** Skips the test if MinIO is not installed. */
@@ -83,7 +94,6 @@ public final class LocalS3 {
         return new S3Settings(List.of(gateways), "us-east-1", USER, PASSWORD, "", false, timeout);
     }
 
-    /** Its retries also wait for the server to come up. */
     public S3Address newBucket() {
         String bucket = "bucket" + BUCKETS.incrementAndGet();
         store().call("create " + bucket, client -> client.createBucket(it -> it.bucket(bucket)));

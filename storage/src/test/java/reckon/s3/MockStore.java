@@ -47,7 +47,11 @@ final class MockStore implements AutoCloseable {
 
     /** Without keys, and without the instance metadata. */
     S3Settings settings() {
-        return new S3Settings(List.of(endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT);
+        return settingsOf(endpoint());
+    }
+
+    static S3Settings settingsOf(URI endpoint) {
+        return new S3Settings(List.of(endpoint), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT);
     }
 
     @Override

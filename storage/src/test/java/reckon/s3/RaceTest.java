@@ -9,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -46,10 +47,12 @@ class RaceTest {
 
     @Test
     void onASlowLinkTheRepeatIsBrokenOffAndTheFirstGoesOn() throws InterruptedException {
-        Race race = new Race(10 * PATIENCE_NANOS, () -> true);
+        AtomicLong clockNanos = new AtomicLong();
+        Race race = new Race(PATIENCE_NANOS, () -> true, true, clockNanos::get);
         int winner = race.run(
                 copy -> waitForStore(race, copy, () -> {
                     race.sentSome();
+                    clockNanos.addAndGet(PATIENCE_NANOS / 50);
                     return copy == 0 && !brokenOff.isEmpty();
                 }),
                 repeats);

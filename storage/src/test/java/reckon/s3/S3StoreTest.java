@@ -111,11 +111,36 @@ class S3StoreTest {
             URI[] gateways = {one.endpoint(), other.endpoint(), broken.endpoint()};
             S3Store store = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, gateways));
             for (int number = 0; number < 60; number++) {
-                assertThat(store.create(bucket.resolve("n" + number), new byte[2]))
-                        .isTrue();
+                store.put(bucket.resolve("p" + number), new byte[2]);
             }
             assertThat(List.of(one.requests.get(), other.requests.get())).allMatch(count -> count > 5);
+            assertThat(broken.requests.getAndSet(0)).isBetween(1, 2);
+
+            // These are repeated when late, and a sound gateway that was overtaken once then rightly gets no more.
+            S3Store racing = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, gateways));
+            for (int number = 0; number < 60; number++) {
+                assertThat(racing.create(bucket.resolve("n" + number), new byte[2]))
+                        .isTrue();
+            }
             assertThat(broken.requests.get()).isBetween(1, 2);
+        }
+    }
+
+    @Test
+    void racedRequestsSpreadWhileNoneIsLate() throws IOException {
+        try (FaultyProxy one = new FaultyProxy(server.endpoint(), _ -> Fault.NONE);
+                FaultyProxy other = new FaultyProxy(server.endpoint(), _ -> Fault.NONE)) {
+            S3Settings settings = server.settings(S3Settings.DEFAULT_TIMEOUT, one.endpoint(), other.endpoint());
+            S3Store store = new S3Store(settings);
+            for (int number = 0; number < 60; number++) {
+                long startNanos = System.nanoTime();
+                var _ = store.create(bucket.resolve("n" + number), new byte[2]);
+                if (System.nanoTime() - startNanos >= Gateways.PATIENCE.toNanos()) {
+                    // It may rightly avoid a gateway now.
+                    store = new S3Store(settings);
+                }
+            }
+            assertThat(List.of(one.requests.get(), other.requests.get())).allMatch(count -> count > 5);
         }
     }
 

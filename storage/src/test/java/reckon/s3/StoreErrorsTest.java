@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,7 +48,8 @@ class StoreErrorsTest {
             Path file = Files.write(folder.resolve("file"), new byte[4]);
             assertThat(store.create(OBJECT, new byte[1])).isTrue();
             store.put(OBJECT, new byte[1]);
-            assertThat(store.uploadAnew(file, () -> OBJECT, 0, () -> false)).isEqualTo(OBJECT);
+            assertThat(store.uploadAnew(file, () -> OBJECT, 0, () -> false).address())
+                    .isEqualTo(OBJECT);
             store.delete(OBJECT);
             assertThat(store.parse(OBJECT, in -> new String(in.readAllBytes(), UTF_8)))
                     .contains("rows");
@@ -98,6 +102,20 @@ class StoreErrorsTest {
             new S3Store(mock.settings()).put(OBJECT, new byte[1]);
         }
         return requests.get();
+    }
+
+    @Test
+    void aStoreThatRefusesConnectionsIsUnreachable(@TempDir Path folder) throws IOException {
+        Path file = Files.write(folder.resolve("file"), new byte[4]);
+        // It keeps the port from others, and does not listen.
+        try (Socket deaf = new Socket()) {
+            deaf.bind(new InetSocketAddress("127.0.0.1", 0));
+            S3Store store = new S3Store(MockStore.settingsOf(URI.create("http://127.0.0.1:" + deaf.getLocalPort())));
+            assertThatThrownBy(() -> store.uploadAnew(file, () -> OBJECT, 0, () -> false))
+                    .isInstanceOfSatisfying(
+                            ReckonException.class,
+                            e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.UNREACHABLE));
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public enum Tool {
     MINIO("MinIO", "minio", "--version"),
     CHROMIUM("Chromium", "chromium", "--version"),
+    PYTHON("Python", "python3", "--version"),
     /** A Python with pyarrow, pyiceberg and pyspark. Spark takes the Java that is on the PATH. */
     READERS("Python with Spark", "readers-python", "--version"),
     MOUNTS("mount namespaces", "unshare", "--mount", "true"),

@@ -315,7 +315,7 @@ class FolderWarehouseTest extends WarehouseContract {
                 throw new IOException("No space left on device");
             }
         });
-        Receipt retired = run.receipt().retired();
+        Receipt retired = run.receipt().with(Retention.RETIRED);
         new FolderWarehouse(folder, full).retire(retired);
         assertThat(warehouse().receipts()).containsExactly(retired);
     }

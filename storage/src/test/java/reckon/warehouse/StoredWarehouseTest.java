@@ -11,9 +11,14 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.plan.Receipt;
+import reckon.plan.RunProfile;
+import reckon.plan.Span;
+import reckon.plan.TableOutline;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Amendment;
+import reckon.plan.index.Claims;
 import reckon.plan.night.InputRecord;
+import reckon.plan.night.RunAccount;
 
 /** A real cluster wrote the stored folder. It must never be changed: every release has to open it. */
 class StoredWarehouseTest {
@@ -60,5 +65,84 @@ class StoredWarehouseTest {
                 .flatExtracting(Amendment.Batch::amendments)
                 .hasSize(5)
                 .endsWith(new Amendment.Skipped("old", "ids"), new Amendment.Forgotten("old", "days"));
+    }
+
+    @Test
+    void readsTheRunsAndClaimsOfRelease090() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.9.0/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.receipts()).hasSize(11);
+        assertThat(new Logbook(warehouse).read(null).series()).isEqualTo(Map.of("CRN", 41L, "INV", 21L));
+
+        Warehouse.Published night = warehouse.find("last-night").orElseThrow();
+        assertThat(warehouse.shows(night.receipt())).isTrue();
+        Claims ids = night.receipt().profile().use().claims().getFirst();
+        assertThat(Claims.rowsIn(warehouse.claims().filesIn(ids.folder()).orElseThrow()))
+                .isEqualTo(ids.count())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void readsTheOutlinesSortedClaimsAndAccountsOfFormat4() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/format-4/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.receipts()).hasSize(13);
+        assertThat(new Logbook(warehouse).read(null).series()).isEqualTo(Map.of("CRN", 41L, "INV", 21L));
+
+        Warehouse.Published night = warehouse.find("last-night").orElseThrow();
+        RunProfile profile = night.receipt().profile();
+        assertThat(profile.contents().getFirst().spans()).contains(new Span("id", false, "13", "15"));
+        assertThat(TableOutline.of(night.files().subList(0, 1)))
+                .contains(profile.contents().getFirst());
+        Claims ids = profile.use().claims().getFirst();
+        assertThat(ids.isSorted()).isTrue();
+        assertThat(TableOutline.of(warehouse.claims().filesIn(ids.folder()).orElseThrow())
+                        .map(TableOutline::spans))
+                .contains(ids.spans());
+        RunAccount account = warehouse
+                .records()
+                .parse(profile.night().account(), in -> RunAccount.decode(in.readAllBytes()))
+                .orElseThrow();
+        assertThat(account.tables()).isEqualTo(Map.of("billed", 3L, "invoices", 3L));
+    }
+
+    @Test
+    void readsTheRunsClaimsAndAccountsOfRelease0100() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.10.0/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.receipts()).hasSize(8);
+        assertThat(new Logbook(warehouse).read(null).series()).isEqualTo(Map.of("CRN", 41L, "INV", 18L));
+
+        Warehouse.Published night = warehouse.find("night-late-fix").orElseThrow();
+        assertThat(warehouse.shows(night.receipt())).isTrue();
+        RunProfile profile = night.receipt().profile();
+        assertThat(profile.contents().getFirst().spans()).contains(new Span("id", false, "6", "8"));
+        Claims ids = profile.use().claims().getFirst();
+        assertThat(Claims.rowsIn(warehouse.claims().filesIn(ids.folder()).orElseThrow()))
+                .isEqualTo(3);
+        RunAccount account = warehouse
+                .records()
+                .parse(profile.night().account(), in -> RunAccount.decode(in.readAllBytes()))
+                .orElseThrow();
+        assertThat(account.tables()).isEqualTo(Map.of("billed", 3L, "invoices", 3L));
+    }
+
+    @Test
+    void anAccountOfRelease0110HasTheRunsReadAndTheColumnsDrawn() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.11.0/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.receipts()).hasSize(6);
+        assertThat(new Logbook(warehouse).read(null).series()).isEqualTo(Map.of("CRN", 41L, "INV", 12L));
+        assertThat(accountOf(warehouse, "late-total").covers()).containsExactly("night-early-fix", "night-late-fix");
+        assertThat(accountOf(warehouse, "night-late-fix").drawn()).containsEntry("invoices", List.of("n"));
+    }
+
+    private static RunAccount accountOf(Warehouse warehouse, String key) {
+        String name =
+                warehouse.find(key).orElseThrow().receipt().profile().night().account();
+        return warehouse
+                .records()
+                .parse(name, in -> RunAccount.decode(in.readAllBytes()))
+                .orElseThrow();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,21 @@ abstract class WarehouseContract {
         assertThat(staged()).isEmpty();
     }
 
+    /** The ledger was lost between a void's marker and its entry, so the key was admitted again. */
+    @Test
+    void aVoidRunsMarkerBarsTheNextRunOfItsKey() throws IOException {
+        assertThat(warehouse().bar(receipt("run-0", "night"))).isTrue();
+        Publication again = stageRun("run-1", "night");
+
+        assertThatThrownBy(() -> warehouse().publish(again)).hasMessageContaining("night");
+        assertThat(warehouse().isBarred(again.receipt())).isTrue();
+        assertThat(warehouse().bar(again.receipt())).isTrue();
+        warehouse().retire(again.receipt().withoutNumbers());
+        assertThat(warehouse().receipts()).containsExactly(again.receipt().withoutNumbers());
+        assertThat(warehouse().find("night")).isEmpty();
+        assertThat(staged()).isEmpty();
+    }
+
     @Test
     void claimsAreNoTableAndOutliveTheirRunUntilTheyAreDeleted() throws IOException {
         Publication tables = stageRun("run-1", "night");
@@ -96,7 +112,7 @@ abstract class WarehouseContract {
         warehouse().publish(run);
 
         assertThat(warehouse().find("night").orElseThrow().files()).hasSameSizeAs(tables.files());
-        warehouse().retire(run.receipt().retired());
+        warehouse().retire(run.receipt().with(Retention.RETIRED));
         warehouse().collect(_ -> RunFate.PUBLISHED);
         OutputFile kept = warehouse().claims().filesIn(folder).orElseThrow().getFirst();
         assertThat(read(kept.location())).isEqualTo("keys");
@@ -131,7 +147,7 @@ abstract class WarehouseContract {
         assertThat(contents.damageBeyond(List.of("night"))).isEmpty();
         assertThat(contents.damageBeyond(List.of("next")).orElseThrow()).contains("night/_run.json is damaged");
         warehouse().collect(_ -> RunFate.PUBLISHED);
-        warehouse().retire(run.receipt().retired());
+        warehouse().retire(run.receipt().with(Retention.RETIRED));
         assertThat(warehouse().receipts()).extracting(Receipt::key).containsExactly("next", "night");
     }
 
@@ -229,12 +245,11 @@ abstract class WarehouseContract {
     @Test
     void unfinishedFileAndTheWriteCheckLeaveNothing() throws IOException {
         warehouse().checkWritable();
-        Staging staging = staging("run-1");
-        try (Staging.File file = staging.create("lines", "attempt", 0)) {
-            Files.writeString(file.path(), "half");
-            assertThat(file.path()).startsWith(staging.folder());
+        Path written;
+        try (Staging.File file = staging("run-1").create("lines", "attempt", 0)) {
+            written = Files.writeString(file.path(), "half");
         }
-        assertThat(staging.folder()).isEmptyDirectory();
+        assertThat(written.getParent()).isEmptyDirectory();
         assertThat(staged()).isEmpty();
     }
 

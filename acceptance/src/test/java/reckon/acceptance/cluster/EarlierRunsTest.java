@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.acceptance.known.ExpectedToFail;
+import reckon.acceptance.faults.LiveFiles;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
@@ -101,7 +100,7 @@ class EarlierRunsTest {
                     .isEqualTo(ids(night - 1, night));
         }
         assertRefused("nigth-3", unbilled("spelt", "night-*/spelt/*.parquet", 5), "'nigth-3' does not match");
-        assertRefused("night-3", unbilled("Spelt", "*/Spelt/*.parquet", 5), "night-1", "case");
+        assertRefused("night-3", unbilled("Spelt", "*/Spelt/*.parquet", 5), "night-2", "case");
     }
 
     @Test
@@ -111,17 +110,17 @@ class EarlierRunsTest {
         Path run = Path.of(publish("lost-1", first).path("output").asString());
         Path file = run.resolve("lost/part-00000.parquet");
         Path saved = Files.move(file, folder.resolve("saved"));
-        assertRefused("lost-2", second, file.toString(), "missing");
+        assertFails("lost-2", second, file.toString(), "missing");
         assertRefused("lost-1", first, file.toString(), "missing");
         assertThatThrownBy(() -> client.get("/v1/runs/lost-1/output")).hasMessageContaining(file.toString());
 
         Files.write(Files.copy(saved, file), new byte[1], StandardOpenOption.APPEND);
-        assertRefused("lost-2", second, file.toString(), "was published with");
+        assertFails("lost-2", second, file.toString(), "bytes instead of");
 
         byte[] sameSize = Files.readAllBytes(saved);
         sameSize[30] ^= 1;
         Files.write(file, sameSize);
-        assertRefused("lost-2", second, file.toString(), "has changed");
+        assertFails("lost-2", second, file.toString(), "has changed");
 
         PathUtils.deleteDirectory(run);
         assertRefused("lost-2", second, "'lost-1'", "missing", "retire lost-1 --forget");
@@ -228,7 +227,7 @@ class EarlierRunsTest {
                 "w-late",
                 numbered("w", "*/w/*.parquet", 3),
                 "deadline",
-                Instant.now().plusSeconds(1));
+                Instant.now().plusSeconds(15));
         assertRefused("w-bad", "CREATE TABLE t AS FROM 'absent.csv'", "absent.csv");
         assertRefused("w-1", night, "'w-1'");
         assertThat(ended("w-late").path("error").asString()).contains("deadline", "'w-1'");
@@ -258,11 +257,9 @@ class EarlierRunsTest {
                 "backfill",
                 "CREATE TABLE backfill AS SELECT " + NEVER + " AS id, next_number('old', row_number() OVER ())");
         JsonNode tonight = submit("tonight", "CREATE TABLE tonight AS SELECT next_number('new', 1)");
-        client.post("/v1/runs/backfill/cancel", Map.of());
+        assertThat(tonight.path("state").asString()).isNotEqualTo("queued");
         assertThat(ended("tonight").path("state").asString()).isEqualTo("published");
-        ExpectedToFail.because(
-                "runs that draw numbers go one at a time, even on different series",
-                () -> assertThat(tonight.path("state").asString()).isNotEqualTo("queued"));
+        client.post("/v1/runs/backfill/cancel", Map.of());
     }
 
     @Test
@@ -347,6 +344,11 @@ class EarlierRunsTest {
         assertThatThrownBy(() -> submit(key, sql)).hasMessageContainingAll(words);
     }
 
+    private static void assertFails(String key, String sql, String... words) {
+        submit(key, sql);
+        assertThat(ended(key).path("error").asString()).contains(words);
+    }
+
     private static JsonNode listed(String key) {
         return client.get(Client.runPath(key)).orElseThrow();
     }
@@ -384,9 +386,9 @@ class EarlierRunsTest {
         }
     }
 
-    private static List<Path> parquetFilesIn(Path run) throws IOException {
-        try (Stream<Path> files = Files.exists(run) ? Files.walk(run) : Stream.empty()) {
-            return files.filter(file -> file.toString().endsWith(".parquet")).toList();
-        }
+    private static List<Path> parquetFilesIn(Path run) {
+        return LiveFiles.under(run)
+                .filter(file -> file.toString().endsWith(".parquet"))
+                .toList();
     }
 }

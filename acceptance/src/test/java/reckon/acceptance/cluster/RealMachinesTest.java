@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.faults.Wait;
 import reckon.gate.GateMessage;
 import reckon.local.Layout;
 import reckon.net.Address;
@@ -147,7 +148,7 @@ class RealMachinesTest {
                         .expect(2)
                         .err())
                 .contains(outside);
-        assertThat(run("scan", "leader-only").expect(1).err()).contains(outside);
+        assertThat(run("shared", "leader-only").expect(2).err()).contains(outside);
         assertThat(run("survey", "leader-only", "--input-on-workers", "--expect-files", 1)
                         .expect(2)
                         .err())
@@ -196,6 +197,7 @@ class RealMachinesTest {
     void aCoordinatorUnderANewNameGetsACertificateAndJoins() throws Exception {
         List<String> members = List.of("delta", "beta", "gamma");
         startCoordinator(member("delta", members, issue("coordinator", "delta")));
+        Wait.until("delta listens", () -> logs().contains("Coordinator delta listens"));
         reckon("coordinator", "replace", "alpha", "delta", address("delta"), "--cluster", addresses(members))
                 .expect(0);
 

@@ -10,7 +10,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.Uncheck;
 import reckon.api.ApiJson;
+import reckon.local.Layout;
+import reckon.net.Address;
 import reckon.plan.Installation;
 import tools.jackson.databind.JsonNode;
 
@@ -37,7 +40,17 @@ public final class Reckon {
         ProcessBuilder builder = Installation.reckon(
                 List.of(), Arrays.stream(arguments).map(Object::toString).toList());
         builder.environment().putAll(environment);
+        if (!builder.command().contains("--cluster")) {
+            builder.environment().merge("RECKON_JAVA_OPTIONS", " " + ownPorts(), String::concat);
+        }
         return call(builder);
+    }
+
+    /** The Java option with which a command starts its cluster on ports that no other test is given. */
+    private static String ownPorts() {
+        Layout layout = Uncheck.get(() -> Layout.onFreePorts(Layout.Size.forThisMachine()));
+        return "-Dreckon.firstPort="
+                + Address.parse(layout.coordinators().getFirst()).port();
     }
 
     /** Runs any command to its end. */

@@ -11,17 +11,30 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import reckon.sql.Sql;
 import tools.jackson.databind.JsonNode;
 
 /** A local cluster of real processes with a folder for input, driven only through the commands. */
 public final class RunningCluster implements AutoCloseable {
+    private final Map<String, String> environment;
     private final Path folder;
 
     public RunningCluster(Path folder, Object... startOptions) {
+        this(Map.of(), folder, startOptions);
+    }
+
+    private RunningCluster(Map<String, String> environment, Path folder, Object... startOptions) {
+        this.environment = environment;
         this.folder = folder;
         start(startOptions);
+    }
+
+    /** For a test that asks only once, or asks what only one leader knows. A busy machine could otherwise depose that. */
+    static RunningCluster withSteadyLeader(Path folder, Object... startOptions) {
+        return new RunningCluster(
+                Map.of("RECKON_JAVA_OPTIONS", "-Dreckon.electionTimeoutMillis=2000"), folder, startOptions);
     }
 
     public Path dir() {
@@ -37,7 +50,8 @@ public final class RunningCluster implements AutoCloseable {
     }
 
     public void start(Object... options) {
-        Reckon.call(join(List.of("cluster", "start", "--dir", dir()), options)).expect(0);
+        Reckon.call(environment, join(List.of("cluster", "start", "--dir", dir()), options))
+                .expect(0);
     }
 
     /** A command with --cluster and --json. */
@@ -47,6 +61,19 @@ public final class RunningCluster implements AutoCloseable {
 
     public JsonNode status() {
         return call("status").expect(0).json();
+    }
+
+    /** The address of the coordinator that leads, or of one that does not. */
+    public String coordinator(boolean leading) {
+        return status().path("nodes")
+                .valueStream()
+                .filter(node -> node.path("role").asString().equals("coordinator")
+                        && node.path("alive").asBoolean()
+                        && node.path("leader").asBoolean() == leading)
+                .findFirst()
+                .orElseThrow()
+                .path("address")
+                .asString();
     }
 
     public Reckon.Result run(String key, String sql, Object... options) {

@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.faults.LiveFiles;
 import reckon.plan.Installation;
 import reckon.warehouse.Records;
 import tools.jackson.databind.JsonNode;
@@ -151,14 +151,9 @@ class SettlementTest {
         return run;
     }
 
-    private static Set<Path> files(Path warehouse) throws IOException {
-        if (!Files.exists(warehouse)) {
-            return Set.of();
-        }
-        try (Stream<Path> files = Files.walk(warehouse)) {
-            return files.filter(file -> !file.startsWith(warehouse.resolve(Records.FOLDER)))
-                    .filter(Files::isRegularFile)
-                    .collect(Collectors.toSet());
-        }
+    private static Set<Path> files(Path warehouse) {
+        return LiveFiles.under(warehouse)
+                .filter(file -> !file.startsWith(warehouse.resolve(Records.FOLDER)))
+                .collect(Collectors.toSet());
     }
 }

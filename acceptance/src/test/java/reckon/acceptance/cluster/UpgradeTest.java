@@ -12,11 +12,13 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.faults.Wait;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Installation;
 import reckon.plan.WarehouseMark;
@@ -50,7 +52,8 @@ class UpgradeTest {
                 .expect(0);
         Path lock = Path.of(System.getProperty("java.io.tmpdir"), "reckon-upgrade-" + name + ".lock");
         FileChannel turn = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = turn.lock();
+        // Linux takes two processes for deadlocked if a thread of each waits for a lock that the other holds.
+        Wait.until("the ports of " + name + " are free", () -> Uncheck.get(turn::tryLock) != null);
         return turn;
     }
 

@@ -51,7 +51,7 @@ class WebPageTest {
     @Test
     void explainsARunThatLostAWorker() throws Exception {
         try (RunningCluster cluster =
-                new RunningCluster(folder, "--workers", 2, "--slots", 1, "--worker-memory", "600m")) {
+                RunningCluster.withSteadyLeader(folder, "--workers", 2, "--slots", 1, "--worker-memory", "600m")) {
             LocalCluster local = new LocalCluster(cluster.dir());
             Client client = local.client(Duration.ofSeconds(30));
             var run = CompletableFuture.supplyAsync(() -> cluster.run(KEY, SLOW), Thread::startVirtualThread);
@@ -102,6 +102,50 @@ class WebPageTest {
             assertThat(render(address, token, "runs"))
                     .contains("Refused submissions", "already has a run", "run 'writer', whose tables it reads");
             assertThat(render(address, token, "workers")).containsPattern(victim + "</td><td><span class=\"lost\">");
+        }
+    }
+
+    @Test
+    void showsChecksDifferencesRecordsAndTokens() throws Exception {
+        var _ = Tool.CHROMIUM.require();
+        try (var cluster =
+                RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m")) {
+            String sql = "CREATE TABLE t AS SELECT '%s' AS name, next_number('INV', 1) AS no;\n";
+            String address = cluster.coordinator(false);
+            String reader = cluster.call("token", "create", "auditor", "--role", "reader")
+                    .expect(0)
+                    .json()
+                    .path("token")
+                    .asString();
+            cluster.run("checked", sql.formatted("x") + "FROM t;\nFROM range(3);")
+                    .expect(1);
+            cluster.run(KEY, sql.formatted("old"), "--priority", "high").expect(0);
+            String trial = cluster.run(KEY, sql.formatted("<b>new"), "--dry-run", "--replaces", KEY)
+                    .expect(0)
+                    .json()
+                    .path("key")
+                    .asString();
+            cluster.call("diff", trial).expect(1);
+
+            assertThat(render(address, reader, "runs"))
+                    .contains("high priority", "Trial: its numbers are not real", "Comparison", "2 checks found rows");
+            assertThat(render(address, reader, "run/checked"))
+                    .contains("Failing checks", "<td>2</td><td>1</td>", "<td>3</td><td>3</td>");
+            assertThat(render(address, reader, "run/" + trial))
+                    .contains(
+                            "differs from", "<td>+1</td><td>&lt;b&gt;new</td>", "<td>-1</td><td>old</td>", "without no")
+                    .contains(
+                            "class=\"late\">This is a trial",
+                            "Numbers, which are not real",
+                            "<dd>cluster</dd>",
+                            "CREATE TABLE t")
+                    .doesNotContain("<b>", "cannot speak");
+            assertThat(render(address, reader, "tokens")).contains("needs the role operator");
+            assertThat(render(
+                            address,
+                            new LocalCluster(cluster.dir()).credentials().token(),
+                            "tokens"))
+                    .contains("<td>auditor</td><td>reader</td>");
         }
     }
 
@@ -164,7 +208,7 @@ class WebPageTest {
                 Layout.onFreePorts(Layout.Size.forThisMachine()).coordinators().getFirst();
         try (var _ = new ApiServer(Address.parse(address), credentials, routes)) {
             assertThat(render(address, credentials.token(), "run/big"))
-                    .contains("40000 attempts on 4000 workers", "w3210 went silent")
+                    .contains("40,000 attempts on 4,000 workers", "w3210 went silent")
                     .hasSizeLessThan(10_000);
             assertThat(render(address, credentials.token(), "workers"))
                     .contains("3,999 of 4,000 workers up", "w3210", "The first 200 of 4000");

@@ -146,7 +146,7 @@ final class Bucket implements Shelves {
 
     /** Copies a folder's files to {@link #INPUT}. */
     void uploadInput(Path folder) {
-        Trial.filesUnder(folder)
+        LiveFiles.under(folder)
                 .forEach(file ->
                         Uncheck.run(() -> store.upload(file, S3Address.parse(INPUT + "/" + folder.relativize(file)))));
     }

@@ -33,6 +33,22 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
                 (run, _) -> run.path("progress").asDouble() >= progress);
     }
 
+    /** The last wave can hold more than the rest of the progress, and pass the trap before the leader has heard of any of it. */
+    static Caught atProgressOrLastTask(Trial trial, Job job, double progress) {
+        Client client = trial.cluster.client(Wait.LIMIT);
+        AtomicInteger passed = new AtomicInteger();
+        return when(trial, job, trial.input, Trap.Place.BEFORE_THE_REPORT, (run, _) -> {
+            List<RunDetail.Stage> stages = client.get(Client.runPath(job.key()) + "/detail").stream()
+                    .flatMap(Caught::stagesOf)
+                    .toList();
+            int tasks = stages.stream().mapToInt(RunDetail.Stage::tasks).sum();
+            boolean isLast = tasks > 0
+                    && passed.incrementAndGet() >= tasks
+                    && stages.stream().allMatch(stage -> stage.finished() + stage.running() >= stage.tasks());
+            return run.path("progress").asDouble() >= progress || isLast;
+        });
+    }
+
     /** Once output has been begun. In these pipelines every table depends on the numbering or on the draws. */
     static Caught afterWriting(Trial trial, Job job) {
         Path staging = trial.cluster.staging();
@@ -41,7 +57,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
                 job,
                 trial.input,
                 Trap.Place.BEFORE_THE_REPORT,
-                (run, _) -> Trial.filesUnder(staging.resolve(run.path("run_id").asString()))
+                (run, _) -> LiveFiles.under(staging.resolve(run.path("run_id").asString()))
                         .findAny()
                         .isPresent());
     }
@@ -71,9 +87,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
         AtomicInteger passed = new AtomicInteger();
         return when(trial, job, trial.input, place, (_, worker) -> {
             JsonNode detail = client.get(Client.runPath(job.key()) + "/detail").orElse(MissingNode.getInstance());
-            return detail.path("stages")
-                    .valueStream()
-                    .map(stage -> ApiJson.MAPPER.treeToValue(stage, RunDetail.Stage.class))
+            return stagesOf(detail)
                     .filter(stage -> stage.name().contains(stageName))
                     .filter(stage -> openAttempts(detail, worker).anyMatch(attempt -> attempt.stage() == stage.id()))
                     .anyMatch(stage -> passed.incrementAndGet() >= share * stage.tasks());
@@ -129,6 +143,12 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
     private static boolean hasAnAttempt(Client client, String key, Node worker) {
         return client.get(Client.runPath(key) + "/detail").stream()
                 .anyMatch(detail -> openAttempts(detail, worker).findAny().isPresent());
+    }
+
+    private static Stream<RunDetail.Stage> stagesOf(JsonNode detail) {
+        return detail.path("stages")
+                .valueStream()
+                .map(stage -> ApiJson.MAPPER.treeToValue(stage, RunDetail.Stage.class));
     }
 
     private static Stream<RunDetail.Attempt> openAttempts(JsonNode detail, Node worker) {

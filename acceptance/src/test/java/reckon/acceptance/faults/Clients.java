@@ -9,15 +9,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -69,6 +72,7 @@ final class Clients implements AutoCloseable {
     private final Cluster cluster;
     private final History history;
     private final ExecutorService threads = Executors.newCachedThreadPool();
+    private volatile Function<Job, Priority> priorityOf = _ -> Priority.NORMAL;
     private volatile boolean closed;
 
     Clients(Cluster cluster, History history) {
@@ -175,7 +179,19 @@ final class Clients implements AutoCloseable {
         return ApiJson.MAPPER.valueToTree(Map.of("state", "refused", "error", reason));
     }
 
-    private PipelineRequest request(Job job, Path input) {
+    /** From now on each job has a priority, which the seed and its key fix. */
+    void dealPriorities(long seed) {
+        priorityOf = job ->
+                Priority.values()[new SplittableRandom(seed + job.key().hashCode()).nextInt(Priority.values().length)];
+    }
+
+    PipelineRequest request(Job job, Path input) {
+        ObjectNode fields = ApiJson.MAPPER.valueToTree(plainRequest(job, input));
+        return ApiJson.MAPPER.treeToValue(
+                fields.put("priority", priorityOf.apply(job).text()), PipelineRequest.class);
+    }
+
+    private PipelineRequest plainRequest(Job job, Path input) {
         if (job.order().isEmpty() && cluster.gateways.isPresent()) {
             return job.request(Bucket.INPUT);
         }
@@ -199,7 +215,7 @@ final class Clients implements AutoCloseable {
         return job.order().stream().flatMap(order -> order.missing().stream()).anyMatch(reason::contains);
     }
 
-    private void requireOpen() {
+    void requireOpen() {
         if (closed) {
             throw new IllegalStateException("the trial is over");
         }

@@ -33,7 +33,7 @@ final class Deliveries {
         SortedMap<String, String> files = delivery.files();
         try {
             for (Path copy : disks.map(own -> own.everywhere(input)).orElse(List.of(input))) {
-                for (Path file : Trial.filesUnder(copy).toList()) {
+                for (Path file : LiveFiles.under(copy).toList()) {
                     if (!files.containsKey(copy.relativize(file).toString())) {
                         Files.delete(file);
                     }

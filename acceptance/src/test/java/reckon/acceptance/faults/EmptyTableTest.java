@@ -9,8 +9,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The leader writes the file of a table without rows, when all the work is done. */
+@Execution(ExecutionMode.CONCURRENT)
 class EmptyTableTest {
     @Test
     void theRunWaitsForAWarehouseThatCannotBeWrittenForAMoment(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)

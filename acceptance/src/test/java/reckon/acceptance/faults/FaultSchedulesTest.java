@@ -87,7 +87,7 @@ class FaultSchedulesTest extends SharedTrial {
 
     @Test
     void theLeaderIsKilledNearTheEnd() {
-        Caught run = Caught.atProgress(trial, night("near-the-end"), 0.95);
+        Caught run = Caught.atProgressOrLastTask(trial, night("near-the-end"), 0.95);
         faults.kill(List.of(cluster.leader()));
         var _ = run.published();
     }

@@ -103,7 +103,7 @@ final class Faults {
     /** Kills it, and deletes, cuts short or changes one file of its ledger. */
     void damage(Node coordinator, Random random) {
         kill(List.of(coordinator));
-        List<Path> files = Trial.filesUnder(coordinator.folder.resolve("ledger"))
+        List<Path> files = LiveFiles.under(coordinator.folder.resolve("ledger"))
                 .filter(file -> file.toFile().length() > 0)
                 .sorted()
                 .toList();

@@ -22,8 +22,9 @@ import tools.jackson.databind.JsonNode;
 /** Two copies of one coordinator's folder stand for a leader that is cut off as it commits, and for its successor. */
 @Execution(ExecutionMode.CONCURRENT)
 class FormerLeadersLogTest {
+    /** Its series could have any name, so every other run that numbers waits for it. */
     private static final String ENDLESS =
-            "CREATE TABLE t AS SELECT next_number('OTHER', 1) AS no, max(hash(range)) FROM range(1000000000000000);";
+            "CREATE TABLE t AS SELECT next_number(max(hash(range))::VARCHAR, 1) AS no FROM range(1000000000000000);";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

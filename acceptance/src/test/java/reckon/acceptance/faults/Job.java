@@ -58,7 +58,7 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
         if (order.isEmpty()) {
             fields.put(
                     "expect_files",
-                    Trial.filesUnder(input)
+                    LiveFiles.under(input)
                             .filter(file -> file.getParent().endsWith("orders") != (pipeline == Pipeline.SETTLEMENT))
                             .count());
         } else if (order.get().expect().isEmpty()) {

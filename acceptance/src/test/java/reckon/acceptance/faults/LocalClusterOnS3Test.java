@@ -40,6 +40,20 @@ class LocalClusterOnS3Test {
                 Reckon.call(store, "compare", folder.resolve("same"), output).expect(0);
                 Reckon.call(store, "compare", folder.resolve("other"), output).expect(1);
 
+                String trial = Reckon.call("run", other, "--input", folder, "--dry-run", "--cluster", dir, "--json")
+                        .expect(0)
+                        .json()
+                        .path("key")
+                        .asString();
+                assertThat(Reckon.call("show", trial, "--cluster", dir)
+                                .expect(0)
+                                .out())
+                        .contains("t: 4", "range(4)");
+                assertThat(Reckon.call("diff", "a b", trial, "--cluster", dir)
+                                .expect(1)
+                                .out())
+                        .contains("3 rows alike, 0 removed, 1 added");
+
                 Path later = Files.writeString(
                         folder.resolve("later.sql"), "CREATE TABLE t AS FROM 'published/a*/t/*.parquet'");
                 Path again = folder.resolve("again");

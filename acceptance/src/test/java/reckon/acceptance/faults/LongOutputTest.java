@@ -1,6 +1,5 @@
 package reckon.acceptance.faults;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** Each leader would read a run from its start, so the leadership must not go round while writes hang for all. */
 @Execution(ExecutionMode.CONCURRENT)
 class LongOutputTest {
-    private static final String OUTPUT = "/v1/runs/night/output";
+    private static final String OUTPUT = "/v1/runs/night/output/verified";
     private static final String PARQUET = "GET [^?]*\\.parquet.*";
     private static final int BEYOND_A_LEADERS_PATIENCE_MILLIS = 16_000;
 
@@ -40,6 +39,8 @@ class LongOutputTest {
             Node leader = cluster.leader();
             doors.forEach((node, door) ->
                     door.hold(line -> line.matches(PARQUET) || (node.equals(leader) && line.startsWith("PUT"))));
+            FaultyGateways ofWorkers = cluster.gateways.orElseThrow();
+            ofWorkers.hold(line -> line.matches(PARQUET));
             CompletableFuture<Integer> request = askOnce(cluster.endpoint(leader));
             CompletableFuture<JsonNode> output = CompletableFuture.supplyAsync(
                     () -> cluster.client(Wait.LIMIT).get(OUTPUT).orElseThrow(), Thread::startVirtualThread);
@@ -55,7 +56,7 @@ class LongOutputTest {
             Wait.millis(BEYOND_A_LEADERS_PATIENCE_MILLIS);
             assertThat(leader.log).content().contains("the leadership is handed over");
             assertThat(output).isNotDone();
-            requireNonNull(doors.get(successor)).calm();
+            ofWorkers.calm();
             assertThat(Wait.resultOf(output)).isEqualTo(calm);
             assertThat(cluster.leader()).isEqualTo(successor);
             doors.values().forEach(FaultyGateways::calm);

@@ -21,8 +21,9 @@ import reckon.acceptance.cluster.RunningCluster;
 /** Runs that are committed, and whose files are gone before they become visible. */
 @Execution(ExecutionMode.CONCURRENT)
 class LostStagingTest {
+    /** Its series could have any name, so every other run that numbers waits for it. */
     private static final String ENDLESS = """
-            CREATE TABLE t AS SELECT next_number('OTHER', row_number() OVER (ORDER BY total)) AS no
+            CREATE TABLE t AS SELECT next_number(total::VARCHAR, row_number() OVER (ORDER BY total)) AS no
             FROM (SELECT sum(hash(a.range, b.range) % 7) AS total FROM range(1000000) a, range(1000000) b);
             """;
 

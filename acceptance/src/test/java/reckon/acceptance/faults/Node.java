@@ -17,7 +17,8 @@ import reckon.plan.Installation;
 /** One coordinator, worker or store. Each fault returns only once the system confirms that it has taken effect. */
 final class Node {
     /** Short-lived processes on a crowded machine: the optimising compiler would take most of the cores. */
-    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
+    private static final String JAVA_OPTIONS =
+            "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:ActiveProcessorCount=2";
 
     private static final int KILLED = 128 + 9;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,14 +17,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.client.Client;
+import reckon.client.Endpoint;
 import reckon.client.NoMajorityException;
 import tools.jackson.databind.JsonNode;
 
 /** What clients are told between the loss of every coordinator's disk and the recovery. */
 @Execution(ExecutionMode.CONCURRENT)
 class OldLedgerTest {
+    /** Its series could have any name, so every other run that numbers waits for it. */
     private static final String ENDLESS =
-            "CREATE TABLE t AS SELECT next_number('OTHER', 1) AS no, max(hash(range)) FROM range(1000000000000000);";
+            "CREATE TABLE t AS SELECT next_number(max(hash(range))::VARCHAR, 1) AS no FROM range(1000000000000000);";
+
+    private static final String SUBMISSION = "/v1/runs?ticket=1";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
@@ -56,6 +61,15 @@ class OldLedgerTest {
             assertThatThrownBy(() -> hasty.post("/v1/runs/night/cancel", Map.of()))
                     .isInstanceOf(NoMajorityException.class);
 
+            Map<String, String> report = Map.of(
+                    "key", "report", "sql", "CREATE TABLE r AS SELECT 1 AS i", "input", cluster.input.toString());
+            Endpoint api = hasty.endpoints().getFirst();
+            assertThat(List.of(
+                            statusOf(api, SUBMISSION, report),
+                            statusOf(api, "/v1/runs/monday/retire", Map.of()),
+                            statusOf(api, "/v1/runs/monday/output", null)))
+                    .containsOnly(503);
+
             Files.move(warehouse, folder.resolve("away"));
             JsonNode blind = cluster.awaitStatus(
                     "the warehouse is missed",
@@ -75,6 +89,15 @@ class OldLedgerTest {
             cluster.client().post("/v1/coordinators/catch-up", Map.of());
             assertThat(Outpost.firstOf(cluster.awaitEnd("night"), "INV")).isEqualTo(3);
             assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(4);
+            Wait.until("the same ticket is admitted", () -> statusOf(api, SUBMISSION, report) == 200);
+        }
+    }
+
+    private static int statusOf(Endpoint api, String path, Object body) {
+        try {
+            return api.call(path, body, Wait.LIMIT).status();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

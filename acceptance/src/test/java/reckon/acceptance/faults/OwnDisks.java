@@ -22,7 +22,7 @@ public final class OwnDisks {
         this.machines = machines.stream().distinct().toList();
         List<Integer> holders = new ArrayList<>(this.machines);
         Random random = new Random(0);
-        for (Path file : Trial.filesUnder(input).sorted().toList()) {
+        for (Path file : LiveFiles.under(input).sorted().toList()) {
             Collections.shuffle(holders, random);
             for (int machine : holders.subList(0, COPIES)) {
                 FileUtils.copyFile(

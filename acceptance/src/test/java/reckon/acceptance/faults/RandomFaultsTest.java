@@ -49,19 +49,29 @@ class RandomFaultsTest {
             Random seeds = new Random(seed);
             RandomFaults faults = new RandomFaults(trial, new Random(seeds.nextLong()));
             RandomClients clients = new RandomClients(trial, new Random(seeds.nextLong()));
+            trial.clients.dealPriorities(seed);
             Bookkeepers bookkeepers = new Bookkeepers(trial, new Random(seeds.nextLong()));
+            DryRuns dryRuns = new DryRuns(trial, new Random(seeds.nextLong()));
             long calmMillis = 0;
             for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
                 List<CompletableFuture<Void>> begun = IntStream.range(
                                 first, Math.min(nights, first + NIGHTS_AN_EPISODE))
                         .mapToObj(clients::begin)
                         .collect(Collectors.toCollection(ArrayList::new));
+                begun.add(dryRuns.begin());
                 faults.episode(leader -> begun.add(clients.beginLate(leader)));
                 long calmAt = trial.history.now();
                 begun.forEach(Wait::resultOf);
                 calmMillis = Math.max(calmMillis, (trial.history.now() - calmAt) / 1000);
             }
             SortedMap<Book.Story, Integer> books = bookkeepers.finish();
+            int tried = dryRuns.check();
+            long yields = trial.cluster
+                    .status()
+                    .path("runs")
+                    .valueStream()
+                    .mapToLong(run -> run.path("yields").asLong())
+                    .sum();
             List<Event> events = trial.check();
             assertThat(faults.struck()).isNotEmpty();
             System.out.println(ApiJson.MAPPER.writeValueAsString(new Summary(
@@ -71,6 +81,8 @@ class RandomFaultsTest {
                     HistoryCheck.jobsOf(events).size(),
                     History.only(Event.Refused.class, events).size(),
                     books,
+                    tried,
+                    yields,
                     runsStruck(events),
                     keysSentInOutages(events),
                     failures(events),
@@ -89,6 +101,8 @@ class RandomFaultsTest {
             int published,
             int refused,
             SortedMap<Book.Story, Integer> books,
+            int tried,
+            long yields,
             long runsStruck,
             long keysSentInOutages,
             List<String> failures,

@@ -117,7 +117,11 @@ final class Readers implements AutoCloseable {
         return new Event.Status(
                 span,
                 coordinator,
-                json.path("runs").valueStream().map(Event.Run::of).toList(),
+                json.path("runs")
+                        .valueStream()
+                        .filter(run -> !run.path("trial").asBoolean(false))
+                        .map(Event.Run::of)
+                        .toList(),
                 series);
     }
 }

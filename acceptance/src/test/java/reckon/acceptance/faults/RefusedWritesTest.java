@@ -25,9 +25,14 @@ import reckon.s3.LocalS3;
 /** The warehouse turns some requests of one node away, and answers its others. */
 @Execution(ExecutionMode.CONCURRENT)
 class RefusedWritesTest {
-    private static final String PARQUET = "GET [^?]*\\.parquet.*";
+    /** The leader reads no data file: it lists their versions for a repeat, and plans a reader from the manifest. */
+    private static final String VERSIONS = "GET .*start-after=[^& ]*\\.parque.*";
+
+    private static final String MANIFEST = "GET [^?]*/monday/_run\\.json.*";
+
+    /** Its series could have any name, so every other run that numbers waits for it. */
     private static final String ENDLESS =
-            "CREATE TABLE t AS SELECT next_number('OTHER', 1) AS no, max(hash(range)) FROM range(1000000000000000);";
+            "CREATE TABLE t AS SELECT next_number(max(hash(range))::VARCHAR, 1) AS no FROM range(1000000000000000);";
 
     private final AtomicReference<Fault> onWrite = new AtomicReference<>(Fault.NONE);
     private final AtomicBoolean deniesOneRecord = new AtomicBoolean();
@@ -91,14 +96,15 @@ class RefusedWritesTest {
             assertThat(cluster.bill("monday", "INV")).isEqualTo(1);
             assertThat(next).hasValue("");
 
-            next.set(PARQUET);
+            next.set(VERSIONS);
             assertThatThrownBy(() -> cluster.submit("monday", "INV"))
                     .hasMessageContaining("has a run, which is published");
 
+            forgetManifests(cluster);
             cluster.submit("endless", ENDLESS, Map.of());
             cluster.submit("tuesday", "INV");
             cluster.submit("sum", "CREATE TABLE n AS SELECT count(*) FROM 'published/*/bills/*.parquet'", Map.of());
-            next.set(PARQUET);
+            next.set(MANIFEST);
             cluster.client().post("/v1/runs/endless/cancel", Map.of());
             assertThat(cluster.awaitEnd("sum").path("state").asString()).isEqualTo("published");
             assertThat(next).hasValue("");
@@ -129,13 +135,15 @@ class RefusedWritesTest {
 
     @Test
     void repeatThatCannotReadItsRunsFilesIsNoFailure() throws IOException {
+        AtomicBoolean throttles = new AtomicBoolean();
         try (FaultyProxy door = new FaultyProxy(
                         "127.0.0.1",
                         LocalS3.shared().endpoint(),
-                        (_, line) -> line.matches("GET .*\\.parquet.*") ? Fault.THROTTLE : Fault.NONE);
+                        (_, line) -> throttles.get() && line.matches(VERSIONS) ? Fault.THROTTLE : Fault.NONE);
                 Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
             cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
             cluster.bill("monday", "INV");
+            throttles.set(true);
             assertThatThrownBy(() -> cluster.submit("monday", "INV"))
                     .hasMessageContaining("has a run, which is published");
             assertThat(cluster.status().path("refusals")).isEmpty();
@@ -168,10 +176,11 @@ class RefusedWritesTest {
         try (FaultyProxy door = new FaultyProxy(
                         "127.0.0.1",
                         LocalS3.shared().endpoint(),
-                        (_, line) -> throttles.get() && line.matches(PARQUET) ? Fault.THROTTLE : Fault.NONE);
+                        (_, line) -> throttles.get() && line.matches(MANIFEST) ? Fault.THROTTLE : Fault.NONE);
                 Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
             cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
             cluster.bill("monday", "INV");
+            forgetManifests(cluster);
             throttles.set(true);
             var submitted = Wait.inBackground(() -> cluster.submit(
                     "sum", "CREATE TABLE n AS SELECT sum(no) FROM 'published/*/bills/*.parquet'", Map.of()));
@@ -181,6 +190,13 @@ class RefusedWritesTest {
             assertThat(cluster.awaitEnd("sum").path("state").asString()).isEqualTo("published");
             assertThat(cluster.status().path("refusals")).isEmpty();
         }
+    }
+
+    /** A leader remembers those that it wrote. */
+    private static void forgetManifests(Outpost cluster) throws IOException {
+        cluster.coordinator.kill();
+        cluster.coordinator.start();
+        cluster.bill("after-the-restart", "INV");
     }
 
     private FaultyProxy door() throws IOException {

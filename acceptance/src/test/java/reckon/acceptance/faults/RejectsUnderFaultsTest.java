@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
@@ -19,6 +21,7 @@ import reckon.sql.Sql;
 import tools.jackson.databind.JsonNode;
 
 /** Every run must publish exactly the bad rows that were planted, and bill exactly the others. */
+@Execution(ExecutionMode.CONCURRENT)
 class RejectsUnderFaultsTest {
     private static final int FILES = 24;
     private static final int RECORDS = 40_000;

@@ -47,7 +47,7 @@ final class RowCheck {
                 .toList();
     }
 
-    private static List<Violation> of(Job job, SortedMap<String, Event.Numbers> told, Path run, Path input) {
+    static List<Violation> of(Job job, SortedMap<String, Event.Numbers> told, Path run, Path input) {
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement database = connection.createStatement()) {
             RowCheck check = new RowCheck(database, job);
@@ -80,7 +80,7 @@ final class RowCheck {
     /** A glob takes its types from the first file, and casts the others to them. */
     private void filesHaveTheSameColumns(Path table) throws SQLException {
         Set<List<String>> shapes = new LinkedHashSet<>();
-        for (Path file : Trial.filesUnder(table).toList()) {
+        for (Path file : LiveFiles.under(table).toList()) {
             shapes.add(column("SELECT column_name || ' ' || column_type FROM (DESCRIBE FROM read_parquet(%s))"
                     .formatted(Sql.literal(file.toString()))));
         }

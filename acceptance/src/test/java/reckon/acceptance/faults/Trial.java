@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.client.Client;
+import reckon.plan.Trials;
 import reckon.sql.Sql;
 import reckon.task.Folders;
 
@@ -103,20 +104,15 @@ final class Trial implements AutoCloseable {
         return history.events();
     }
 
+    /** The output of a dry run stays in its staging for a day. */
     private List<Path> leftovers() {
         return Stream.concat(
                         Stream.of(cluster.staging()),
                         cluster.workers.stream().map(worker -> worker.folder.resolve("scratch")))
-                .flatMap(Trial::filesUnder)
+                .flatMap(LiveFiles::under)
+                .filter(file ->
+                        !(file.startsWith(cluster.staging()) && file.toString().contains(Trials.LABEL)))
                 .toList();
-    }
-
-    /** Unlike a walk, this does not mind files that vanish meanwhile. */
-    static Stream<Path> filesUnder(Path path) {
-        String[] names = path.toFile().list();
-        return names == null
-                ? Stream.of(path).filter(Files::isRegularFile)
-                : Stream.of(names).map(path::resolve).flatMap(Trial::filesUnder);
     }
 
     List<Violation> violations(List<Event> events) {
@@ -138,7 +134,7 @@ final class Trial implements AutoCloseable {
 
     /** Also of coordinators that were replaced. */
     List<Path> logs() {
-        return filesUnder(folder.resolve("logs"))
+        return LiveFiles.under(folder.resolve("logs"))
                 .filter(log -> cluster.store().stream().noneMatch(store -> store.log.equals(log)))
                 .toList();
     }
@@ -178,6 +174,7 @@ final class Trial implements AutoCloseable {
                     cluster.warehouse(),
                     cluster.staging(),
                     retired(),
+                    folder.resolve("tried"),
                     folder.resolve(Deliveries.NAME))) {
                 Folders.delete(bulky);
             }

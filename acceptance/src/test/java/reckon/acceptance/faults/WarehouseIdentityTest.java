@@ -93,7 +93,7 @@ class WarehouseIdentityTest {
 
             Wait.until(
                     "the ledger has noted it",
-                    () -> Trial.filesUnder(folder.resolve("warehouse.staging"))
+                    () -> LiveFiles.under(folder.resolve("warehouse.staging"))
                             .findAny()
                             .isEmpty());
             Files.move(warehouse, away);
@@ -107,9 +107,10 @@ class WarehouseIdentityTest {
                     .last()
                     .mark();
             CompletableFuture<String> verdict = new CompletableFuture<>();
-            WorkerGate stale = new WorkerGate(_ -> verdict.complete("let in"), (_, cause) -> verdict.complete(cause));
+            WorkerGate stale =
+                    new WorkerGate(_ -> verdict.complete("let in"), (_, cause) -> verdict.complete(cause), _ -> true);
             Wait.until("a worker on the former warehouse has looked", () -> {
-                stale.onWelcome(new GateMessage.Welcome(away.toString(), mark, INVITE));
+                stale.onWelcome(new GateMessage.Welcome(away.toString(), mark, INVITE, false));
                 return verdict.isDone();
             });
             assertThat(verdict.join()).contains("does not see the cluster's warehouse");
@@ -168,7 +169,7 @@ class WarehouseIdentityTest {
                     .contains("'INV' already exists, at 2")
                     .doesNotContain("4");
             cluster.submit("wednesday", "NEW");
-            cluster.awaitRun("wednesday", "waiting_for", "'tuesday', which is numbering");
+            cluster.awaitRun("wednesday", "waiting_for", "'tuesday', with which it shares an index");
             assertThat(cluster.status().path("series").propertyNames()).containsExactly("INV");
 
             Files.delete(next);

@@ -49,7 +49,7 @@ class WorkerFaultsTest extends SharedTrial {
         long wipedAtMillis = System.currentTimeMillis();
         faults.revive(cluster.workers);
         // A leader without workers hands over, and its successor counts attempts from nothing.
-        assertThat(Trial.filesUnder(Path.of(run.published().path("output").asString(), "lines")))
+        assertThat(LiveFiles.under(Path.of(run.published().path("output").asString(), "lines")))
                 .as("lines were written from a second numbering")
                 .anyMatch(file -> file.toFile().lastModified() > wipedAtMillis);
     }
@@ -95,7 +95,7 @@ class WorkerFaultsTest extends SharedTrial {
                 .toList();
         assertThat(writers).contains(run.busy());
         faults.kill(writers);
-        assertThat(Trial.filesUnder(cluster.staging().resolve(run.runId()))).isNotEmpty();
+        assertThat(LiveFiles.under(cluster.staging().resolve(run.runId()))).isNotEmpty();
         faults.revive(writers);
         assertWorkWasRepeated(run.published());
     }

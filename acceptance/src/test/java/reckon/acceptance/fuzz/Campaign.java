@@ -30,9 +30,25 @@ final class Campaign {
     private final SortedMap<String, Integer> seen = new TreeMap<>();
     private final List<String> faults = new ArrayList<>();
 
+    private final boolean revises;
+
+    private Campaign(boolean revises) {
+        this.revises = revises;
+    }
+
     /** The input of a faulty seed stays in the folder. */
     static Campaign run(List<Long> seeds, int threads, Path folder) throws InterruptedException, ExecutionException {
-        Campaign campaign = new Campaign();
+        return run(new Campaign(false), seeds, threads, folder);
+    }
+
+    /** Each pipeline is planned again with the counts of its first run, and judged by its second. */
+    static Campaign runRevised(List<Long> seeds, int threads, Path folder)
+            throws InterruptedException, ExecutionException {
+        return run(new Campaign(true), seeds, threads, folder);
+    }
+
+    private static Campaign run(Campaign campaign, List<Long> seeds, int threads, Path folder)
+            throws InterruptedException, ExecutionException {
         Queue<List<Long>> groups = new ConcurrentLinkedQueue<>(seeds.stream()
                 .collect(Collectors.groupingBy(seed -> seed / SEEDS_PER_DATASET, TreeMap::new, Collectors.toList()))
                 .values());
@@ -49,7 +65,7 @@ final class Campaign {
     }
 
     private boolean work(Queue<List<Long>> groups, Path folder, int thread) throws IOException, SQLException {
-        try (Engine engine = new Engine(folder.resolve("scratch-" + thread))) {
+        try (Engine engine = new Engine(folder.resolve("scratch-" + thread), revises)) {
             for (List<Long> group = groups.poll(); group != null; group = groups.poll()) {
                 long dataSeed = group.getFirst() / SEEDS_PER_DATASET;
                 Path home = folder.resolve("data-" + dataSeed);

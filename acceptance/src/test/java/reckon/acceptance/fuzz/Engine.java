@@ -2,22 +2,32 @@ package reckon.acceptance.fuzz;
 
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
+import reckon.acceptance.planner.Revised;
 import reckon.input.catalog.Catalog;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
+import reckon.plan.StagePlan;
+import reckon.plan.revise.Made;
+import reckon.planner.PlanOptions;
 import reckon.planner.Planned;
-import reckon.planner.Planner;
 import reckon.planner.Statistics;
+import reckon.planner.revise.Revisable;
+import reckon.planner.revise.Reviser;
+import reckon.planner.revise.Surprises;
 import reckon.sample.SampledStatistics;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 import reckon.task.LocalExecution;
+import reckon.task.LocalExecution.FinishedTask;
 import reckon.task.MemorySplit;
 
 /** The real binder, planner and kernel on one thread. They stay warm from one pipeline to the next. */
@@ -25,12 +35,14 @@ final class Engine implements AutoCloseable {
     static final Map<String, String> VARIABLES = Map.of("day", "2027-01-04");
     static final String TIME_ZONE = "America/Los_Angeles";
 
+    private final boolean revises;
     private final LocalExecution roomy;
     private final LocalExecution starved;
     private final SortedMap<String, Integer> seen = new TreeMap<>();
     private @Nullable Planned last;
 
-    Engine(Path scratch) {
+    Engine(Path scratch, boolean revises) {
+        this.revises = revises;
         roomy = new LocalExecution(scratch.resolve("roomy"), 1);
         starved = new LocalExecution(scratch.resolve("starved"), 1, new MemorySplit(0, 0, 1, 1, 256 << 20));
     }
@@ -41,19 +53,43 @@ final class Engine implements AutoCloseable {
                 sql,
                 new BindSettings(VARIABLES, Instant.EPOCH, TIME_ZONE),
                 spec -> inflated(catalog.pin(spec), setting.inflation()));
-        Planned planned = switch (setting.knowledge()) {
-            case NOTHING -> Planner.plan(pipeline, Statistics.NONE, setting.options());
-            case LIES -> Planner.plan(pipeline, new Lies(setting.options().rowsPerTask()), setting.options());
+        Revisable.Plan plan = switch (setting.knowledge()) {
+            case NOTHING -> Revisable.plan(pipeline, Statistics.NONE, setting.options());
+            case LIES -> Revisable.plan(pipeline, new Lies(setting.options().rowsPerTask()), setting.options());
             case SAMPLES -> {
                 try (SampledStatistics samples = SampledStatistics.open(
                         pipeline.sources(), source -> catalog.sample(catalog.pin(source.spec())))) {
-                    yield Planner.plan(pipeline, samples, setting.options());
+                    yield Revisable.plan(pipeline, samples, setting.options());
                 }
             }
         };
-        last = planned;
-        count(planned);
-        (setting.starved() ? starved : roomy).run(planned.plan(), input, out, TIME_ZONE, new TreeMap<>());
+        last = plan.planned();
+        count(plan.planned());
+        LocalExecution execution = setting.starved() ? starved : roomy;
+        List<FinishedTask> tasks = execution.run(plan.planned().plan(), input, out, TIME_ZONE, new TreeMap<>());
+        if (revises && plan.revisable().mayChange()) {
+            revise(plan, tasks).ifPresent(next -> {
+                last = next;
+                FileUtils.deleteQuietly(out.toFile());
+                List<FinishedTask> again = execution.run(next.plan(), input, out, TIME_ZONE, new TreeMap<>());
+                seen.merge("revised", 1, Integer::sum);
+                seen.merge(
+                        "inherited",
+                        (int) Revised.checkInheritance(plan.planned().plan(), tasks, next.plan(), again),
+                        Integer::sum);
+            });
+        }
+    }
+
+    /** As if its last stage had run out of memory, so that any other plan will do. */
+    private static Optional<Planned> revise(Revisable.Plan first, List<FinishedTask> tasks) {
+        StagePlan plan = first.planned().plan();
+        PlanOptions.Cluster cluster = first.revisable().cluster();
+        Made made = Revised.made(plan, tasks, plan.stages().getLast().id());
+        return new Reviser(plan, first.revisable())
+                .revise(made, cluster, new Surprises(plan, cluster).in(made, cluster.slots()))
+                .better()
+                .map(Revisable.Plan::planned);
     }
 
     /** The steps of the last plan, one to a line, with columns as {@code name#id}. */

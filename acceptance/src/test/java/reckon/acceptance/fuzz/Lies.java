@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import reckon.plan.Expr;
+import reckon.plan.Type;
 import reckon.planner.Statistics;
 
 /** Statistics that are made up, so that the planner meets hot keys, rare keys and selective filters everywhere. */
@@ -24,8 +25,23 @@ record Lies(long seed) implements Statistics {
     }
 
     @Override
+    public List<Expr> commonValues(int source, Expr value, Expr predicate, double share) {
+        return List.of(new Expr.Literal(value.type(), value.type().equals(Type.BOOLEAN) ? "true" : "1"));
+    }
+
+    @Override
     public OptionalDouble textBytes(int source, String field) {
         return OptionalDouble.of(about(field).pick(List.of(1, 20, 500)));
+    }
+
+    @Override
+    public OptionalDouble clusteredSpan(int source, Expr value) {
+        return OptionalDouble.of(about(value).pick(List.of(1.0, 1.0, 1e4, 1e5)));
+    }
+
+    @Override
+    public OptionalDouble matchingShare(Values rows, Values others) {
+        return selectivity(others.source(), others.predicate());
     }
 
     private Dice about(Object question) {

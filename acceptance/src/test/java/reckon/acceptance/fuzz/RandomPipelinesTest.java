@@ -21,7 +21,7 @@ class RandomPipelinesTest {
 
     /**
      * A variance, a sum of fractions, a moved filter whose TRY was inlined down to constants, NaN beside next_number, and
-     * tiles of equal intervals.
+     * tiles and numbers of equal intervals.
      */
     @Test
     void seedsThatOnceFailedPass(@TempDir Path folder) throws InterruptedException, ExecutionException {
@@ -30,6 +30,7 @@ class RandomPipelinesTest {
                         611_321L,
                         703_996L,
                         720_031L,
+                        770_030L,
                         3_201_089L,
                         3_300_247L,
                         3_300_544L,
@@ -57,5 +58,20 @@ class RandomPipelinesTest {
             assertThat(campaign.operatorsAndRules())
                     .contains("AssignRange", "Dedup", "Limit", "Numbering", "Sieve", "Union", "Unnest", "Window");
         }
+    }
+
+    @Test
+    void aRevisedPlanDoesTooAndInheritsOnlyEqualRows(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws InterruptedException, ExecutionException {
+        long first = Long.getLong("fuzz.first", 0);
+        List<Long> seeds = LongStream.range(first, first + Integer.getInteger("fuzz.seeds", USUAL_SEEDS / 4))
+                .boxed()
+                .toList();
+
+        Campaign campaign = Campaign.runRevised(seeds, Integer.getInteger("fuzz.threads", 2), folder);
+
+        System.out.println(campaign);
+        assertThat(campaign.faults()).isEmpty();
+        assertThat(campaign.operatorsAndRules()).contains("revised", "inherited");
     }
 }

@@ -4,26 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.api.ApiServer;
-import reckon.api.Route;
-import reckon.local.Layout;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
@@ -44,33 +34,6 @@ class AccessLimitsTest {
     @BeforeEach
     void create() throws IOException {
         secrets = Certificates.create(folder.resolve("secrets"), List.of());
-    }
-
-    @Test
-    void thePasswordOfThePageAndTheMetricsCannotRetireARun() throws Exception {
-        Address address = Address.parse(
-                Layout.onFreePorts(Layout.Size.forThisMachine()).coordinators().getFirst());
-        List<Route> routes =
-                List.of(Route.get("/metrics", _ -> Optional.of("")), Route.post("/retire", _ -> Optional.of("")));
-        try (var _ = new ApiServer(address, secrets, routes);
-                HttpClient client = HttpClient.newHttpClient()) {
-            String login =
-                    Base64.getEncoder().encodeToString(("viewer:" + secrets.token()).getBytes(StandardCharsets.UTF_8));
-            HttpRequest looking = HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))
-                    .header("Authorization", "Basic " + login)
-                    .build();
-            HttpRequest retiring = HttpRequest.newBuilder(URI.create("http://" + address + "/retire"))
-                    .header("Authorization", "Bearer " + secrets.token())
-                    .POST(HttpRequest.BodyPublishers.noBody())
-                    .build();
-            assertThat(client.send(looking, HttpResponse.BodyHandlers.discarding())
-                            .statusCode())
-                    .isEqualTo(200);
-            int status = client.send(retiring, HttpResponse.BodyHandlers.discarding())
-                    .statusCode();
-            ExpectedToFail.because(
-                    "one token may do everything", () -> assertThat(status).isNotEqualTo(200));
-        }
     }
 
     @Test

@@ -1,8 +1,8 @@
 package reckon.acceptance.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -10,12 +10,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
-import reckon.plan.ReckonException;
+import reckon.task.LocalExecution;
 import reckon.task.MemorySplit;
 
 /** Windows and aggregates that follow the plan, fail for memory or take too long. DuckDB has what a worker of 400 MiB gives it. */
@@ -71,37 +72,76 @@ class WindowsAndGroupsTest {
                 .getFirst());
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT len(list(name ORDER BY id)) AS n FROM 'long/*.parquet'",
-                "SELECT id, string_agg(score, ',' ORDER BY id % 97) OVER (ORDER BY id ROWS 900 PRECEDING) AS v FROM 'wide/*.parquet'",
-                "SELECT id, count(DISTINCT id % 40001) OVER (ORDER BY id % 30 GROUPS 7 PRECEDING) AS n FROM 'long/*.parquet'",
-                """
-                SELECT id, rank() OVER (ORDER BY score) AS place, sum(id) OVER (ORDER BY score) AS tied,
-                       sum(score) OVER (ORDER BY score, text ROWS UNBOUNDED PRECEDING) AS running
-                FROM 'wide/*.parquet'"""
-            })
-    void aLargeGroupAndWindowsOverWideRowsSpill(String query) {
-        ExpectedToFail.because("the task runs out of memory", () -> {
-            try {
-                engine.run("CREATE TABLE r AS " + query, InProcess.OPTIONS);
-            } catch (ReckonException e) {
-                if (!String.valueOf(e.getMessage()).contains("Out of Memory")) {
-                    throw e;
-                }
-                throw new AssertionError(e);
-            }
-        });
+    /** The list has 54 MB, which is more than the slot has. */
+    @Test
+    void aValueThatCannotFitIsNamed() {
+        assertThatThrownBy(() -> engine.run(
+                        "CREATE TABLE r AS SELECT len(list(name ORDER BY id)) AS n FROM 'long/*.parquet'",
+                        InProcess.OPTIONS))
+                .hasMessageContaining("the value of list() for one group of 1,500,000 rows does not fit")
+                .hasMessageContaining("Give workers more memory, or group by more keys");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"mode(k)", "stddev(DISTINCT x)"})
-    void aFrameIsNotSortedForEachRow(String call) {
+    @ValueSource(
+            strings = {
+                """
+                SELECT id, md5(string_agg(score, ',' ORDER BY id % 97, id) OVER (ORDER BY id ROWS 900 PRECEDING)) AS v,
+                       list(DISTINCT score ORDER BY score) FILTER (id % 3 = 0) OVER (ORDER BY id ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING) AS l,
+                       sum(score) OVER (ORDER BY id) AS s
+                FROM 'wide/*.parquet' WHERE id < 5000""",
+                "SELECT id, count(DISTINCT id % 40001) OVER (ORDER BY id % 30 GROUPS 7 PRECEDING) AS n FROM 'long/*.parquet'",
+                """
+                SELECT id, count(DISTINCT nullif(name[:5], 'abcde')) FILTER (id % 9 > 0) OVER (ORDER BY id // 3 RANGE 9000 PRECEDING) AS n
+                FROM 'long/*.parquet'""",
+                """
+                SELECT count(DISTINCT name) AS n, sum(DISTINCT sqrt(id // 2) ORDER BY sqrt(id // 2)) AS s,
+                       string_agg(DISTINCT name[:2] ORDER BY name[:2] DESC) AS t, mode(id % 1000 ORDER BY name) AS m
+                FROM 'long/*.parquet'"""
+            })
+    void aLargeGroupAndLargeFramesSpill(String query) {
+        engine.check("CREATE TABLE r AS " + query, InProcess.OPTIONS);
+    }
+
+    @Test
+    void aSlidingModeIsTheFirstOfTheCommonestValues() {
+        String sql =
+                "CREATE TABLE r AS SELECT id, mode(m%s) FILTER (id %% 5 > 0) OVER (PARTITION BY id %% 40 ORDER BY day"
+                        + " RANGE BETWEEN 30 PRECEDING AND 5 PRECEDING) AS v FROM (SELECT *, nullif(k, 3) AS m FROM 't/*.parquet')";
+        engine.assertSameRows(
+                engine.check(sql.formatted(" ORDER BY day, m"), InProcess.OPTIONS),
+                engine.run(sql.formatted(""), InProcess.OPTIONS));
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSlidingModeDoesNotGoThroughEachFrame() {
+        InProcess.Run run = engine.run(
+                "CREATE TABLE r AS SELECT mode(id // 70000) OVER (ORDER BY id // 2 RANGE 50000 PRECEDING) AS v FROM 'wide/*.parquet'",
+                InProcess.OPTIONS);
+        assertThat(RunningCluster.rows("SELECT count(*) FROM '%s/r/*.parquet' WHERE v = 0".formatted(run.output())))
+                .containsExactly("120000");
+    }
+
+    @Test
+    void windowsOverWideRowsSpill() {
+        InProcess.Run run = engine.run("""
+                CREATE TABLE r AS
+                SELECT id, score, rank() OVER (ORDER BY score) AS place, sum(id) OVER (ORDER BY score) AS tied,
+                       sum(score) OVER (ORDER BY score, text ROWS UNBOUNDED PRECEDING) AS running
+                FROM 'wide/*.parquet'""", InProcess.OPTIONS);
+
+        assertThat(RunningCluster.rows("""
+                SELECT concat_ws(' ', count(*), count(DISTINCT place), max(tied) = sum(id), max(running) = sum(score))
+                FROM '%s/r/*.parquet'""".formatted(run.output()))).containsExactly("200000 7 true true");
+    }
+
+    @Test
+    void aFrameIsNotSortedForEachRow() {
         String sql = "CREATE TABLE r AS SELECT id, %s OVER (ORDER BY day RANGE 60 PRECEDING) AS v FROM 't/*.parquet'";
         engine.run(sql.formatted("max(x)"), InProcess.OPTIONS);
         long usual = taskNanos(sql.formatted("max(x)"));
-        long taken = taskNanos(sql.formatted(call));
+        long taken = taskNanos(sql.formatted("stddev(DISTINCT x)"));
         ExpectedToFail.because(
                 "time grows with the square of the rows",
                 () -> assertThat(taken).isLessThan(5 * usual));
@@ -109,15 +149,8 @@ class WindowsAndGroupsTest {
 
     /** Processor time, which the machine's load does not change. */
     private static long taskNanos(String sql) {
-        long before = taskNanos();
-        engine.run(sql, InProcess.OPTIONS);
-        return taskNanos() - before;
-    }
-
-    private static long taskNanos() {
-        return Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().startsWith("task-"))
-                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        return engine.run(sql, InProcess.OPTIONS).tasks().stream()
+                .mapToLong(LocalExecution.FinishedTask::processorNanos)
                 .sum();
     }
 }

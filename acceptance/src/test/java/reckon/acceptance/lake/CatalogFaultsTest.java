@@ -70,7 +70,7 @@ class CatalogFaultsTest {
             await(() -> stepsBySnapshot.containsValue(1));
             int night = 0;
             for (String signal : List.of("KILL", "STOP", "KILL")) {
-                String leader = leader();
+                String leader = house.leader();
                 int step = steps.size();
                 String key = "night-" + ++night;
                 CompletableFuture<?> fault = Parallel.start("fault", () -> {
@@ -144,18 +144,6 @@ class CatalogFaultsTest {
         }
         house.cluster().startMissing(List.of());
         house.call("coordinator", "recover").expect(0);
-    }
-
-    private String leader() {
-        return house.call("status")
-                .json()
-                .path("nodes")
-                .valueStream()
-                .filter(node -> node.path("leader").asBoolean())
-                .findFirst()
-                .orElseThrow()
-                .path("pid")
-                .asString();
     }
 
     private static Reckon.Result send(String signal, String pid) {

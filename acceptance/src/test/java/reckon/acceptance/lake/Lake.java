@@ -10,6 +10,7 @@ import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
+import reckon.s3.LocalS3;
 import reckon.testing.Tool;
 
 /** Two clusters, one in a folder and one on MinIO with TLS, and readers that know both. Nested test classes share them. */
@@ -19,6 +20,7 @@ final class Lake implements BeforeAllCallback, AfterAllCallback {
     Lakehouse folder;
     Lakehouse bucket;
     LakeCatalog rest;
+    private TlsGateway store;
     private ExtensionContext owner;
 
     @Override
@@ -34,7 +36,11 @@ final class Lake implements BeforeAllCallback, AfterAllCallback {
         readers = new Readers(scratch.resolve("readers"), credentials.authorities());
         rest = new LakeCatalog();
         folder = Lakehouse.inFolder(scratch.resolve("folder"), rest.environment());
-        bucket = Lakehouse.inBucket(scratch.resolve("bucket"), credentials);
+        store = new TlsGateway(
+                LocalS3.shared().endpoint(),
+                credentials.folder().resolve("coordinator.pem"),
+                credentials.folder().resolve("coordinator.key"));
+        bucket = Lakehouse.inBucket(scratch.resolve("bucket"), credentials, store, readers.trustStore);
         readers.attach(folder.catalog(), folder.settings());
         readers.attach(bucket.catalog(), bucket.settings());
         readers.attach("lake", Map.of("type", "hadoop", "warehouse", tables().toString()));
@@ -58,6 +64,7 @@ final class Lake implements BeforeAllCallback, AfterAllCallback {
     public void afterAll(ExtensionContext context) {
         if (context.equals(owner)) {
             try (var _ = rest;
+                    var _ = store;
                     var _ = folder;
                     var _ = bucket;
                     var _ = readers) {

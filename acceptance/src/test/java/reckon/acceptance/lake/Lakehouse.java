@@ -34,8 +34,8 @@ record Lakehouse(String catalog, LocalCluster cluster, Map<String, String> envir
         return new Lakehouse("folder", new LocalCluster(folder), environment).start();
     }
 
-    /** Its coordinators have a host name, so they speak TLS. */
-    static Lakehouse inBucket(Path folder, Credentials credentials) throws IOException {
+    /** Its coordinators have a host name, so they speak TLS, as its store does. */
+    static Lakehouse inBucket(Path folder, Credentials credentials, TlsGateway store, Path trusted) throws IOException {
         LocalS3 s3 = LocalS3.shared();
         Layout plain = Layout.onFreePorts(SIZE);
         List<String> named = Lists.map(plain.coordinators(), address -> address.replace("127.0.0.1", "alpha"));
@@ -45,11 +45,13 @@ record Lakehouse(String catalog, LocalCluster cluster, Map<String, String> envir
                 credentials.folder().toFile(), cluster.credentials().folder().toFile());
         ApiJson.MAPPER.writeValue(folder.resolve("cluster.json"), new Layout(plain.format(), named, SIZE, warehouse));
         Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1 localhost alpha\n");
-        Map<String, String> environment = new TreeMap<>(Map.of("RECKON_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + hosts));
+        Map<String, String> environment = new TreeMap<>(Map.of(
+                "RECKON_JAVA_OPTIONS", "-Djdk.net.hosts.file=" + hosts + " -Djavax.net.ssl.trustStore=" + trusted));
         s3.wrapper().stream()
                 .skip(1)
                 .map(pair -> pair.split("=", 2))
                 .forEach(pair -> environment.put(pair[0], pair[1]));
+        environment.put("AWS_ENDPOINT_URL_S3", store.endpoint());
         String members = IntStream.range(0, named.size())
                 .mapToObj(i -> cluster.coordinators().get(i).id() + "=" + named.get(i))
                 .collect(Collectors.joining(",", "--members=", ""));
@@ -97,6 +99,19 @@ record Lakehouse(String catalog, LocalCluster cluster, Map<String, String> envir
     /** For a pipeline without input. */
     void publish(String key, String sql, Object... options) {
         run(key, sql, cluster.folder().resolve("pids"), options).expect(0);
+    }
+
+    /** Its process id. */
+    String leader() {
+        return call("status")
+                .json()
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("leader").asBoolean())
+                .findFirst()
+                .orElseThrow()
+                .path("pid")
+                .asString();
     }
 
     /** What a reader needs to know. It is given a coordinator that does not lead. */

@@ -20,6 +20,9 @@ import tools.jackson.databind.JsonNode;
 final class Readers implements AutoCloseable {
     private static final String ANSWER = "answer ";
 
+    /** A trust store for Java, with the one authority. */
+    final Path trustStore;
+
     private final Process process;
     private final Path log;
 
@@ -28,8 +31,8 @@ final class Readers implements AutoCloseable {
         KeyStore trusted = KeyStore.getInstance("JKS");
         trusted.load(null, null);
         trusted.setCertificateEntry("reckon", Pem.certificates(authority).getFirst());
-        Path store = Files.createDirectories(folder).resolve("trusted.jks");
-        try (OutputStream out = Files.newOutputStream(store)) {
+        trustStore = Files.createDirectories(folder).resolve("trusted.jks");
+        try (OutputStream out = Files.newOutputStream(trustStore)) {
             trusted.store(out, "unused".toCharArray());
         }
         log = folder.resolve("log");
@@ -39,11 +42,12 @@ final class Readers implements AutoCloseable {
                                 .toAbsolutePath()
                                 .toString(),
                         folder.toString(),
-                        store.toString(),
+                        trustStore.toString(),
                         authority.toString())
                 .directory(folder.toFile())
                 .redirectError(log.toFile());
         python.environment().keySet().removeAll(List.of("JAVA_HOME", "REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"));
+        python.environment().put("SSL_CERT_FILE", authority.toString());
         python.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
         process = python.start();
     }

@@ -82,6 +82,15 @@ abstract class ScanCases {
         };
         assertAsInSpark(LAKE.folder, LAKE.tables(), table, queries);
         assertAsInSpark(LAKE.bucket, copy, table, queries);
+
+        String mounted = "CREATE TABLE mounted AS FROM iceberg_scan('lake/db/" + table + "')";
+        String key = "mounted-" + table;
+        Object place = version == 2 ? LAKE.tables() : copy;
+        LAKE.bucket
+                .run(key, mounted, LocalS3.shared().newBucket(), "--mount=lake=" + place)
+                .expect(0);
+        assertThat(LAKE.rowsOf(LAKE.bucket.filesOf(List.of(key)), "mounted"))
+                .isEqualTo(LAKE.readers.spark("SELECT * FROM lake.db." + table));
     }
 
     static List<Path> filesOf(String table) {

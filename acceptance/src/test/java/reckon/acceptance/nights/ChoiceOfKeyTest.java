@@ -10,16 +10,11 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Second bills that only the right key prevents: the ids, the day, the month or the invoice. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 class ChoiceOfKeyTest {
     static final String NIGHT = "CREATE TABLE lines AS FROM " + Claim.EVENTS

@@ -12,10 +12,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Checksums;
@@ -28,7 +27,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Published files that decay, and keep their size and time. */
 @ExtendWith(Office.Opener.class)
-@Execution(ExecutionMode.CONCURRENT)
 class DamagedOutputTest {
     /** The pages of a table with a list have no checksums. */
     @ParameterizedTest
@@ -43,12 +41,26 @@ class DamagedOutputTest {
         flip(file);
         JsonNode read = office.submit("reader", reader);
         assertThat(read.path("error").asString("")).as("%s", read).contains("first/t/part-00000.parquet");
+        assertThat(office.output("first", "--verify").expect(1).err()).contains("has changed since it was published");
         assertThat(office.output("first").expect(1).err()).contains("has changed since it was published");
+        assertThat(office.status(office.key("first")).orElseThrow().toString()).contains("missing", "has changed");
         assertThat(office.refusal("first", sql)).contains("has changed since it was published");
 
         flip(file);
         office.output("first").expect(0);
         office.publish("reader", reader);
+    }
+
+    @Test
+    void aFileOfAnotherVersionIsReadBeforeItIsHandedOn(Office office) throws IOException {
+        JsonNode first = office.publish("first", "CREATE TABLE t AS SELECT hash(range) >> 1 AS id FROM range(50000);");
+        Path file = Path.of(first.path("output").asString(), "t", "part-00000.parquet");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
+        office.output("first").expect(0);
+
+        flip(file);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(2_000));
+        assertThat(office.output("first").expect(1).err()).contains("has changed since it was published");
     }
 
     /** Such a file is not read whole at admission, and no checksum covers the headers of its pages. */
@@ -78,8 +90,8 @@ class DamagedOutputTest {
         int[] rows = IntStream.range(0, (int) group.rows()).toArray();
         Workspace workspace = Workspace.acquire();
         for (ParquetColumn column : footer.columns()) {
-            Supplier<Vector> scan =
-                    () -> new ColumnReader(file, group, column, workspace).read(0, rows.length, rows, rows.length);
+            Supplier<Vector> scan = () -> new ColumnReader(file, group, column, workspace)
+                    .read(0, rows.length, rows, rows.length, Scratch.NONE);
             Vector sound = scan.get();
             ByteRange pages = group.ranges(column).getFirst();
             for (int bit = 8 * (int) pages.start(); bit < 8 * pages.end(); bit++) {

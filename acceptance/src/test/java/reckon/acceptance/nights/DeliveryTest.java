@@ -17,14 +17,9 @@ import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.cluster.RunningCluster;
 
 /** Input that is not all there yet. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 class DeliveryTest {
     private static final String COUNT = "CREATE TABLE total AS SELECT count(*) FROM read_csv('orders/*.csv');";

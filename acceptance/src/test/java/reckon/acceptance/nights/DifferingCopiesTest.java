@@ -73,7 +73,7 @@ class DifferingCopiesTest {
         fail("no run met both copies");
     }
 
-    private static void kill(LocalCluster cluster, int worker) {
+    static void kill(LocalCluster cluster, int worker) {
         ProcessHandle process = cluster.workers().get(worker).process().orElseThrow();
         process.destroyForcibly();
         process.onExit().join();

@@ -11,17 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A billed night comes again under a second key, and looks new. Either declaration refuses it. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 @ParameterizedClass
 @EnumSource(Claim.class)

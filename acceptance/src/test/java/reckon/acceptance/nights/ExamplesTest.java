@@ -13,17 +13,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.cluster.Manual;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import tools.jackson.databind.JsonNode;
 
 /** The examples bill once, as they stand. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 class ExamplesTest {
     @Test

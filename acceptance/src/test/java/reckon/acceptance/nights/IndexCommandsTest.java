@@ -33,7 +33,8 @@ class IndexCommandsTest {
     @Test
     void publishedKeysAreAdoptedByTheFirstRunThatDeclaresThem() throws IOException {
         String onCodes = UNDECLARED + "CREATE UNIQUE INDEX $own ON lines (code)";
-        bill("odd */[key]", UNDECLARED, "1, 2");
+        deliver("1, 2");
+        office.publish("odd */[key]", UNDECLARED, "variables", Map.of("free", "0"));
         bill("first", UNDECLARED, "2, 3");
         deliver("4");
 
@@ -41,6 +42,10 @@ class IndexCommandsTest {
                 office.run("declared", onCodes, "--set", "free=0").expect(0).err();
 
         assertThat(warning).contains("1 key(s)", "billed more than once");
+        assertThat(office.call(List.of("show", office.key("odd */[key]")))
+                        .expect(0)
+                        .out())
+                .doesNotContain("will be refused");
         assertThat(RunningCluster.rows("FROM '" + office.warehouse() + "/"
                         + warning.replaceFirst("(?s).*reckon output ([-\\w]+).*", "$1")
                         + "/adopted_duplicates/*.parquet'"))

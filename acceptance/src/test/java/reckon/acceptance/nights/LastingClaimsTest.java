@@ -111,25 +111,24 @@ class LastingClaimsTest {
     }
 
     @Test
-    void missingOrDamagedOnesRefuseTheNextNightByNameUntilTheyAreAdoptedAgain() throws IOException {
+    void missingOrDamagedOnesStopANightThatNeedsThemByNameUntilTheyAreAdoptedAgain() throws IOException {
         LocalCluster.start(cluster.folder(), SIZE, wrapper);
         bill("first", BOTH, 1);
         var files = FileUtils.listFiles(new File(cluster.warehouse(), ".reckon/claims"), null, true);
         assertThat(files).isNotEmpty();
-        deliver(2);
         for (File file : files) {
             byte[] sound = Files.readAllBytes(file.toPath());
             var written = Files.getLastModifiedTime(file.toPath());
             byte[] damaged = sound.clone();
             damaged[damaged.length / 4] ^= 1;
             Files.setLastModifiedTime(Files.write(file.toPath(), damaged), written);
-            assertThat(office.refusal("second", BOTH, on(2))).contains(office.key("first"), "_shipments");
+            assertStoppedByTheLoss();
             Files.delete(file.toPath());
-            assertThat(office.refusal("second", BOTH, on(2))).contains(office.key("first"), "_shipments");
+            assertStoppedByTheLoss();
             Files.setLastModifiedTime(Files.write(file.toPath(), sound), written);
         }
         FileUtils.deleteDirectory(new File(cluster.warehouse(), ".reckon/claims"));
-        assertThat(office.refusal("second", BOTH, on(2))).contains(office.key("first"), "index adopt");
+        assertStoppedByTheLoss();
         office.adopt(
                         BOTH,
                         "--set=day=2027-01-02",
@@ -137,9 +136,17 @@ class LastingClaimsTest {
                         "--index=$own_shipments",
                         "--from=SELECT shipment FROM lines")
                 .expect(0);
-        deliver(1);
         office.assertClaimed(BOTH, on(2));
         bill("second", BOTH, 2);
+    }
+
+    /** Its input is still the first night's, so its keys lie between the ends of those claims. */
+    private void assertStoppedByTheLoss() {
+        JsonNode run = office.submit("second", BOTH, on(2));
+        assertThat(run.path("error").asString(""))
+                .as(run::toString)
+                .contains(office.key("first"), "_shipments", "index adopt")
+                .doesNotContain("already claimed");
     }
 
     /** That gives the same bytes another ETag, as tools that restore a backup do. */

@@ -32,7 +32,10 @@ import reckon.s3.LocalS3;
 import reckon.sql.Sql;
 import tools.jackson.databind.JsonNode;
 
-/** One test's input folder, keys and series, on a cluster that all tests of this package share. */
+/**
+ * One test's input folder, keys and series, on a cluster that all tests of this package share. A pipeline with an index
+ * and no series needs tables that no test publishes without an index, or such a run is taken for its earlier form.
+ */
 final class Office {
     /** {@code $own} stands for the test's own name. */
     static final String BILLING = """
@@ -147,8 +150,8 @@ final class Office {
         return cluster.client(Duration.ofMinutes(1)).get(Client.runPath(key));
     }
 
-    Reckon.Result output(String name) {
-        return Reckon.call("output", key(name), "--cluster", cluster.folder());
+    Reckon.Result output(String name, Object... options) {
+        return call(List.of("output", key(name)), options);
     }
 
     /** Runs it through the command. */
@@ -171,7 +174,7 @@ final class Office {
         return Files.writeString(Files.createTempFile(input.getParent(), own, ".sql"), sql.replace("$own", own));
     }
 
-    /** Gives each test an office. */
+    /** Gives each test an office. Classes that use it do not run side by side, so the cluster always has the same history. */
     static final class Opener implements ParameterResolver {
         private record Shared(LocalCluster cluster, Path folder) implements AutoCloseable {
             static Shared start() {

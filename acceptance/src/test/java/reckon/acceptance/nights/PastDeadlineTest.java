@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @ExtendWith(Office.Opener.class)
-@Execution(ExecutionMode.CONCURRENT)
 class PastDeadlineTest {
     /** A plan that takes seconds is given up before it reaches the ledger. */
     @Test

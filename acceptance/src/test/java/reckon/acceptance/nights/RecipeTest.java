@@ -7,14 +7,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.cluster.Manual;
 
 /** The pipelines of docs/week.md in mishaps that the page does not show. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 class RecipeTest {
     private static final List<String> PIPELINES = Manual.blocks("docs/week.md", "sql").stream()

@@ -13,17 +13,12 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import tools.jackson.databind.JsonNode;
 
 /** A key that is repeated returns its result only for the same content. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 class RepeatedKeyTest {
     private static final String ROWS =
@@ -109,7 +104,9 @@ class RepeatedKeyTest {
         assertThat(bytes.length).isGreaterThan(200_000);
         bytes[bytes.length / 2]++;
         Files.setLastModifiedTime(Files.write(file, bytes), written);
-        assertThat(office.refusal("after", reader)).contains("has changed since it was published");
+        JsonNode after = office.submit("after", reader);
+        assertThat(after.path("state").asString()).isEqualTo("failed");
+        assertThat(after.path("error").asString()).contains("has changed since it was published");
     }
 
     private Path write(String format) {

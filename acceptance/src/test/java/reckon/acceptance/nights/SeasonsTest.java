@@ -6,15 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded submissions agree with a model. {@code -Dseasons=40} makes 2,000 of them, and {@code -Dseasons.first} picks other seeds. */
-@Execution(ExecutionMode.CONCURRENT)
-@ResourceLock("Office")
 @ExtendWith(Office.Opener.class)
 class SeasonsTest {
     static IntStream seeds() {

@@ -1,7 +1,6 @@
 package reckon.acceptance.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,8 +99,7 @@ class FloatSumsTest {
                 CREATE TABLE nothing AS SELECT stddev(eighths) AS s, var_pop(eighths) AS p FROM t WHERE id < 0;
                 """, SPREAD);
         assertThat(run.mostRowsInOneTask()).isLessThan(ROWS / 10);
-        assertThatThrownBy(() -> engine.run(TABLE + "CREATE TABLE r AS SELECT stddev(1 / eighths) FROM t", SPREAD))
-                .hasMessageContaining("variance is out of range");
+        engine.check(TABLE + "CREATE TABLE r AS SELECT isnan(stddev(1 / eighths)) AS s FROM t", SPREAD);
     }
 
     @Test
@@ -127,8 +125,7 @@ class FloatSumsTest {
                      LATERAL (SELECT text::DOUBLE AS x)
                 GROUP BY g;
                 """, SPREAD);
-        assertThatThrownBy(() -> engine.run(TABLE + "CREATE TABLE r AS SELECT var_pop(id * 1e200) FROM t", SPREAD))
-                .hasMessageContaining("variance is out of range");
+        engine.check(TABLE + "CREATE TABLE r AS SELECT var_pop(id * 1e200) AS v FROM t", SPREAD);
     }
 
     @Test

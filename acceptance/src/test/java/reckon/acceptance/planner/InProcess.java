@@ -74,10 +74,6 @@ public final class InProcess implements AutoCloseable {
             return sent().mapToLong(TaskReport.Sent::rows).sum();
         }
 
-        public long bytesSent() {
-            return sent().mapToLong(TaskReport.Sent::bytes).sum();
-        }
-
         /** By the steps that end in such an operator. */
         public long rowsSentBy(Class<? extends Rel> operator) {
             return rowsSentBy(operator::isInstance);

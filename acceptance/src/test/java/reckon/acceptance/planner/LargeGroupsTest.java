@@ -114,6 +114,20 @@ class LargeGroupsTest {
     }
 
     @Test
+    void framesThatDoNotFitInAStatementThatRunsWholeFailOnlyTheTask() {
+        String calls = IntStream.range(0, 24)
+                .mapToObj(i ->
+                        "entropy(depot) OVER (ORDER BY id ROWS BETWEEN " + i + " PRECEDING AND 1 FOLLOWING) AS v" + i)
+                .collect(Collectors.joining(", "));
+        String sql = "CREATE VIEW t AS SELECT id, depot FROM 't/*.parquet' WHERE id < %d; CREATE TABLE r AS SELECT "
+                + calls + " FROM t LIMIT 100 PERCENT";
+        assertThatThrownBy(() -> engine.run(sql.formatted(400_000), InProcess.OPTIONS))
+                .hasMessageContaining("Out of Memory: a statement that runs whole")
+                .hasMessageContaining("into views");
+        engine.check(sql.formatted(5000), InProcess.OPTIONS);
+    }
+
+    @Test
     void argMaxSkipsNullsAndBreaksTiesAsDuckDbDoes() {
         engine.check("""
                 CREATE TABLE r AS

@@ -3,6 +3,7 @@ package reckon.acceptance.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -16,9 +17,13 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reckon.plan.Edge;
+import reckon.plan.Source;
+import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
 import reckon.planner.Planned;
+import reckon.planner.Planner;
 import reckon.planner.Rule;
+import reckon.planner.Statistics;
 
 /** Rows that move once into ranges, the steps that then run in place, and the small values that their tasks derive. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -115,6 +120,48 @@ class RangesTest {
         assertThat(derived.planned().plan().stages()).allMatch(stage -> stage.tasks() > 1);
         assertThat(derived.planned().waits()).isEqualTo(2);
         assertThat(staged.planned().waits()).isEqualTo(4);
+    }
+
+    @Test
+    void aValueWhoseInputsWouldBeSlowToReachEverybodyGetsAStage() {
+        // Few slots stand for slow links, and make these few rows as dear as a large night's.
+        PlanOptions slow = PlanOptions.defaults(new PlanOptions.Cluster(5000, 5000, 5, 1L << 30))
+                .withRowsPerTask(300);
+        InProcess.Run run = engine.check("""
+                CREATE TABLE tiers AS SELECT shop, ntile(10) OVER (ORDER BY total DESC, shop) AS tier
+                FROM (SELECT id // 3 AS shop, sum(amount) AS total FROM read_parquet('sales/*.parquet') GROUP BY 1);
+                """, slow);
+
+        assertThat(run.planned().plan().stages())
+                .anyMatch(stage -> stage.tasks() == 1 && stage.name().contains("aggregate tiers; cut tiers"));
+    }
+
+    @Test
+    void oneTaskJoinsTheSmallBlocksThatAThousandWouldBroadcast() {
+        assertThat(mostSendersOfABroadcast(100)).isGreaterThan(100);
+        assertThat(mostSendersOfABroadcast(2000)).isOne();
+    }
+
+    /** Planned as if the first file of sales were there 10,000 times, with 2 million rows in each. */
+    private static int mostSendersOfABroadcast(int workers) {
+        String sql = """
+                CREATE VIEW sales AS SELECT * FROM read_parquet('sales/*.parquet');
+                CREATE TABLE peers AS SELECT a.id, b.tick
+                FROM sales a JOIN (FROM sales WHERE id = 7 AND tick = 7 AND shop = 7 AND amount = 7 AND kind = 'x') b USING (shop);
+                """;
+        PlanOptions options = PlanOptions.defaults(new PlanOptions.Cluster(workers, workers, workers, 3L << 30));
+        StagePlan plan = engine.bound(sql, (pipeline, _) -> {
+            Source small = pipeline.sources().getFirst();
+            var file = new Source.PinnedFile(small.files().getFirst().path(), 1 << 20, "", 2_000_000, 1, List.of());
+            var large = new Source(small.spec(), small.fields(), Collections.nCopies(10_000, file), small.dialect());
+            return Planner.plan(pipeline.withSources(List.of(large)), Statistics.NONE, options)
+                    .plan();
+        });
+        return plan.edges().stream()
+                .filter(edge -> edge.routing() instanceof Edge.Routing.Broadcast)
+                .mapToInt(edge -> plan.stages().get(edge.producer()).tasks())
+                .max()
+                .orElseThrow();
     }
 
     @Test

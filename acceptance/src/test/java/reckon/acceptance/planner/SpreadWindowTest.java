@@ -9,6 +9,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +20,8 @@ import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
 
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("SpreadWindowTest")
 class SpreadWindowTest {
     private static final int ROWS = 24_000;
     private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(ROWS / 16);
@@ -60,6 +65,10 @@ class SpreadWindowTest {
                 "avg(amount) OVER (%s ORDER BY v RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
                 "count(amount) FILTER (WHERE v > 90) OVER (%s)",
                 "max(word) OVER (%s ORDER BY v, id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+                "first_value(amount) OVER (%s ORDER BY v DESC, id)",
+                "last_value(word) OVER (%s ORDER BY v, id RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+                "last_value(CASE WHEN id %% 1999 = 0 THEN word END IGNORE NULLS) OVER (%s ORDER BY v, id ROWS UNBOUNDED PRECEDING)",
+                "first_value(CASE WHEN id %% 1999 = 0 THEN id END IGNORE NULLS) OVER (%s ORDER BY v, id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
                 "lag(amount) OVER (%s ORDER BY v, id)",
                 "lead(word, 3, 'none') OVER (%s ORDER BY v DESC, id)");
         return Stream.of("", "PARTITION BY k").flatMap(keys -> calls.stream().map(call -> call.formatted(keys)));
@@ -142,6 +151,15 @@ class SpreadWindowTest {
         InProcess.Run run = engine.check(sql, Statistics.NONE, SPREAD);
 
         assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
+    }
+
+    @Test
+    void keysThatTheSampleShowsToBeEvenAreHashedIfThePlanCanBeRevised() {
+        String sql = select("id, lag(amount) OVER (PARTITION BY word ORDER BY id) AS before");
+
+        assertThat(engine.check(sql, SPREAD).uses(Rel.AssignRange.class)).isFalse();
+        assertThat(engine.check(sql, SPREAD.switchOff(Rule.REVISE_PLANS)).uses(Rel.AssignRange.class))
+                .isTrue();
     }
 
     @Test

@@ -16,9 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.rewrite.Rewrites.Plan;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
+import reckon.plan.Type;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
@@ -192,6 +194,35 @@ class RulesTest {
     void onlyKeysWithAPassingRowAreSent(String function) {
         Plan plan = rewrites.check(Rule.REDUCE_BY_KEY, BILLED.formatted(function, "kind = 'BILL' AND customer < 3"));
         assertThat(plan.only(Rel.Sieve.class).input()).isInstanceOf(Rel.Scan.class);
+    }
+
+    @Test
+    void aLargeClustersSieveSparesAKeyValueWhoseRowsMostlyPass(@TempDir Path folder) {
+        try (Rewrites large = new Rewrites(folder, 100_000)) {
+            // Step 0 passes, and a few rows of step 1. Later revisions cancel some of each, and one with a NULL step.
+            large.engine.write("scans", 3, """
+                    SELECT (i // 20) << 32 AS id, nullif(i % 20, 19)::INT AS step, 1 AS revision,
+                           i % 20 = 0 OR i % 200 = 1 OR i = 39 AS billable, repeat('wide', 20) || i AS remark FROM range(6000) t(i)
+                    UNION ALL VALUES (0, 0, 2, false, 'cancelled'), (0, 1, 2, false, 'too'), (1::BIGINT << 32, NULL, 2, false, 'no step')""");
+            Plan plan = large.check(
+                    Rule.REDUCE_BY_KEY,
+                    "FROM (FROM read_parquet('scans/*.parquet') QUALIFY row_number() OVER (PARTITION BY id, step ORDER BY revision DESC) = 1) WHERE billable",
+                    PlanOptions.defaults(new PlanOptions.Cluster(500, 500, 500, 2L << 30))
+                            .withRowsPerTask(400));
+            assertThat(plan.only(Rel.Sieve.class).shape().sparedValues())
+                    .containsExactly(new Expr.Literal(Type.INTEGER, "0"));
+        }
+    }
+
+    @Test
+    void aFilterThatCanRaiseHasASafeCopyBelowAJoinThatMultipliesItsRows() {
+        String sql = "SELECT a.shipment FROM e a JOIN %s b USING (customer) WHERE abs(a.amount) >= 0.5";
+        assertThat(rewrites.check(Rule.MOVE_FILTERS, sql.formatted("(SELECT region AS customer FROM c)"))
+                        .filtersOn(Rel.Scan.class))
+                .anyMatch(filter -> filter.contains("try(abs(amount)"));
+        assertThat(rewrites.check(Rule.MOVE_FILTERS, sql.formatted("(SELECT DISTINCT customer FROM c)"))
+                        .filtersOn(Rel.Scan.class))
+                .noneMatch(filter -> filter.contains("abs"));
     }
 
     @Test

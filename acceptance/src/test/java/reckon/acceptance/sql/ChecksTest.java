@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -91,6 +92,39 @@ class ChecksTest {
         assertThatThrownBy(() ->
                         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", START + check, out))
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void everyCheckThatFindsRowsIsReported(@TempDir Path out) {
+        String sql = START + """
+                SELECT i FROM t WHERE i > 26;
+                CREATE TABLE bills AS SELECT i, next_number('S', row_number() OVER (ORDER BY i)) AS no FROM t;
+                SELECT i FROM t WHERE i < 0; SELECT no FROM bills WHERE i = 4;
+                CREATE OR REPLACE TABLE t AS FROM t WHERE i < 2;
+                SELECT repeat('x', 9000) AS long FROM t;
+                """;
+        String[] parts = {
+            "3 checks found rows: 3 at line 2, 1 at line 4, 2 at line 6. ",
+            "The check at line 2 found 3 rows, such as {'i': 27} and {'i': 29}. ",
+            "The check at line 4 found 1 row: {'no': 5}. The check at line 6 found 2 rows, such as {'long': xxx"
+        };
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS.withRowsPerTask(5)))
+                .hasMessageContainingAll(parts);
+        assertThatThrownBy(() ->
+                        ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
+                .hasMessageContainingAll(parts);
+    }
+
+    @Test
+    void aCheckThatPassesIsNotNamedAndTheReferenceReportsOneBeforeALaterError(@TempDir Path out) {
+        String sql = START + "FROM t WHERE i < 0;\nSELECT i FROM t WHERE i = 3;\n";
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS))
+                .hasMessageContaining("line 3 found 1 row")
+                .hasMessageNotContaining("line 2");
+        assertThatThrownBy(() -> ReferenceRun.of(engine.input(), Map.of(), Map.of())
+                        .run("test.sql", sql + "CREATE TABLE u AS SELECT ('x' || i)::INT FROM t", out))
+                .hasMessageContaining("line 3 found 1 row")
+                .hasMessageNotContaining(":2");
     }
 
     @ParameterizedTest

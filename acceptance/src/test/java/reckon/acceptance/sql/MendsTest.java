@@ -13,6 +13,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
@@ -25,6 +28,8 @@ import reckon.sql.reference.ReferenceRun;
  * SQL that DuckDB gets wrong. The expected rows were worked out from the input, without DuckDB. Each query is planned, runs
  * whole, and is given to the reference run.
  */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("MendsTest")
 class MendsTest {
     private static final String VIEWS = """
             CREATE VIEW stays AS SELECT id, left_at - TIMESTAMP '2027-03-01' AS stay, to_hours(cap) AS cap FROM 'stays/*.parquet';

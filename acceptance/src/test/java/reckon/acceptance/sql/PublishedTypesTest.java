@@ -158,6 +158,8 @@ class PublishedTypesTest {
         String python = Tool.READERS.require().toString();
         ProcessBuilder readers = new ProcessBuilder(python, "src/test/resources/readers/read.py", output.toString());
         readers.environment().remove("JAVA_HOME");
+        // Spark would take any address of this machine, also one that a fault test is about to remove.
+        readers.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
         Process process = readers.redirectErrorStream(true).start();
         String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as(printed).isZero();

@@ -87,7 +87,10 @@ final class SmallCluster implements AutoCloseable {
                         List.of(),
                         null,
                         false,
-                        new TreeMap<>()),
+                        new TreeMap<>(),
+                        null,
+                        null,
+                        null),
                 _ -> {});
     }
 

@@ -13,9 +13,11 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import reckon.input.table.TableStore;
 import reckon.input.table.Tables;
 import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 
 /** Finds the metadata file of each table for one admission. A table that is named twice gets the same one. */
@@ -69,7 +71,8 @@ public final class IcebergTables implements Tables {
         if (versions.isEmpty()) {
             throw new ReckonException(
                     USAGE,
-                    "%s under %s is no Iceberg table: it has no metadata/*%s.".formatted(table, store.root(), SUFFIX));
+                    "%s under %s is no Iceberg table: it has no metadata/*%s."
+                            .formatted(table, Mounts.of(store.root()), SUFFIX));
         }
         // A catalog's files are numbered too, but it writes one before it knows whether the commit succeeds.
         if (versions.stream().noneMatch(path -> path.matches("(?s).*/[0-9]{5,7}-[^/]*"))) {

@@ -3,6 +3,8 @@ package reckon.iceberg.scan;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.List;
+import java.util.Optional;
+import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 
 /**
@@ -14,24 +16,38 @@ import reckon.plan.ReckonException;
 record Locations(String root, String written, String found) {
     String pathOf(String location) {
         String home = plain(written + "/");
-        return under(
-                root,
-                plain(location).startsWith(home)
-                        ? root + "/" + found + plain(location).substring(home.length())
-                        : location);
+        if (!plain(location).startsWith(home)) {
+            return under(root, location);
+        }
+        return Optional.of(found + plain(location).substring(home.length()))
+                .filter(Locations::staysInside)
+                .orElseThrow(() -> outside(root, location));
     }
 
     static String under(String root, String location) {
-        String prefix = plain(root + "/");
+        Mounts mounts = Mounts.of(root);
         String address = plain(location);
-        if (!address.startsWith(prefix)
-                || List.of(address.substring(prefix.length()).split("/")).contains("..")) {
-            throw new ReckonException(
-                    USAGE,
-                    "The table's file %s is not under the run's input, %s. Give an --input that holds all of the table."
-                            .formatted(location, root));
+        for (String name : mounts.names()) {
+            String prefix = plain(mounts.placeOf(name) + "/");
+            if (address.startsWith(prefix)) {
+                String path = Mounts.pathOf(name, address.substring(prefix.length()));
+                if (staysInside(path) && mounts.nameOf(path).equals(name)) {
+                    return path;
+                }
+            }
         }
-        return address.substring(prefix.length());
+        throw outside(root, location);
+    }
+
+    private static boolean staysInside(String path) {
+        return !List.of(path.split("/")).contains("..");
+    }
+
+    private static ReckonException outside(String root, String location) {
+        return new ReckonException(
+                USAGE,
+                "The table's file %s is not under the run's input, %s. Give an --input that holds all of the table."
+                        .formatted(location, Mounts.of(root)));
     }
 
     /** With a slash at its end, or empty. */

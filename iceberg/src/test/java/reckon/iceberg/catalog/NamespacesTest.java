@@ -231,4 +231,42 @@ class NamespacesTest {
                         .name())
                 .isEqualTo("w");
     }
+
+    @Test
+    void servesTheNamespaceOfRelease0110WithItsSnapshots() throws IOException {
+        Path sample = Path.of("src/test/resources/release-0.11.0");
+        byte[] definition = Files.readAllBytes(sample.resolve("namespace"));
+        Files.write(warehouse.resolve(".reckon/namespaces/billing"), definition);
+        Path folder = warehouse
+                .resolve(".reckon/iceberg")
+                .resolve(
+                        Namespace.FORMAT.unpack(definition, Namespace.class, "").folder());
+        FileUtils.copyDirectory(sample.toFile(), folder.toFile());
+        // A history that was written in another place would be made again.
+        Path last = folder.resolve("versions/0000000007");
+        History stored = History.FORMAT.unpack(Files.readAllBytes(last), History.class, "");
+        String place = namespaces.find("billing").orElseThrow().manifests().locationOf("");
+        Files.write(last, History.FORMAT.pack(new History(place, stored.snapshots(), stored.runs(), stored.layouts())));
+        stored.runs().forEach(run -> books.shown.put(run.id(), run.key()));
+        books.kept.addAll(books.shown.keySet());
+
+        publish("night-next", "1 AS v");
+
+        Object body = new RestCatalog(newLeader(), warehouse.toString())
+                .table("billing", "invoices")
+                .body();
+        TableMetadata invoices = TableMetadataParser.fromJson(
+                Json.TEXT.valueToTree(body).path("metadata").toString());
+        assertThat(invoices.schema().columns())
+                .extracting(column -> column.name())
+                .containsSubsequence("n", "id");
+        assertThat(invoices.refs())
+                .containsOnlyKeys("main", "after-night-early-fix", "after-night-late-fix", "after-night-next");
+        assertThat(invoices.currentSnapshot().parentId())
+                .isEqualTo(stored.current().id());
+        assertThat(invoices.currentSnapshot().summary()).containsEntry("total-records", "6");
+        assertThat(invoices.snapshots())
+                .allSatisfy(snapshot -> assertThat(Path.of(URI.create(snapshot.manifestListLocation())))
+                        .exists());
+    }
 }

@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
+import reckon.api.QueueFullException;
 import reckon.api.RunStandsException;
+import reckon.commit.RecoveryNeeded;
 import reckon.coordinator.Laps;
 import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
+import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.compare.ComparedRuns;
 import reckon.coordinator.index.Adoption;
 import reckon.coordinator.index.ClaimBuilder;
 import reckon.coordinator.planning.Planning;
@@ -41,6 +45,7 @@ import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
@@ -55,6 +60,8 @@ public final class Admission {
     /** The keys of the runs that are building claims for a request. */
     public final Set<String> awaitedAdoptions = ConcurrentHashMap.newKeySet();
 
+    public final RunChecks checks;
+
     private final Services services;
     private final Publisher publisher;
     private final SchedulerHost scheduler;
@@ -68,26 +75,33 @@ public final class Admission {
         this.services = services;
         this.publisher = publisher;
         this.scheduler = scheduler;
+        checks = new RunChecks(services, services.planning().workerReads(scheduler));
     }
 
     /** @param ticket equal for the repeats of one submission */
-    public Run admit(PipelineRequest request, String ticket) {
-        String key = Submission.keyOf(request);
+    public Run admit(PipelineRequest request, String ticket, String submitter) {
+        String key = Submission.keyOf(request, ticket);
         Optional<Reply> known = services.majority().read(view -> view.answerTo(ticket, key));
         if (known.isPresent()) {
             return admitted(known.get()).run();
         }
         Instant now = Instant.now();
         try {
-            Ticket own = new Ticket(ticket, Submission.of(request, now));
+            Ticket own = new Ticket(ticket, Submission.of(key, request, now), submitter);
             return attachUnplanned(own).orElseGet(() -> admitOrJoinRival(own));
         } catch (ReckonException e) {
+            if (request.dryRun() || RecoveryNeeded.caused(e)) {
+                throw e;
+            }
             services.majority()
                     .apply(new Command.Refuse(
                             new Refusal(key, now.toEpochMilli(), e.getMessage()),
                             ticket,
                             e.kind() == ReckonException.Kind.USAGE));
-            throw e;
+            // The refusal is final for this ticket, so its client must not be told to ask again.
+            throw ReckonException.isOutage(e) && e.kind() != ReckonException.Kind.USAGE
+                    ? new ReckonException(ReckonException.Kind.DATA, e.getMessage())
+                    : e;
         }
     }
 
@@ -129,6 +143,12 @@ public final class Admission {
 
     private Run admit(Ticket ticket) {
         String key = ticket.submission.key();
+        if (services.majority().read(view -> view.unfailedRun(key)).isEmpty()) {
+            Priority priority = ticket.submission.terms().priority();
+            // Clients repeat a submission until there is room, and each would be planned in vain.
+            services.majority().read(view -> view.unlessRoomFor(priority)).ifPresent(Admission::admitted);
+            scheduler.expect(priority);
+        }
         tickets.add(ticket);
         try {
             Prepared prepared = sparingItsRun(
@@ -139,6 +159,7 @@ public final class Admission {
                         return prepareBesideCheck(ticket);
                     }));
             Command.Admit admit = prepared.admit();
+            scheduler.plans().expect(admit.plan());
             Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket)))
                     .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, LedgerState.CANCELLED));
@@ -216,7 +237,7 @@ public final class Admission {
         }
         try {
             var _ = publisher.reading(() -> {
-                PublishedView.requireWhole(services, run);
+                checks.requireUnchanged(run);
                 return run;
             });
         } catch (ReckonException e) {
@@ -252,7 +273,7 @@ public final class Admission {
     /** SQL that was admitted once is no bad pipeline, even if what it reads is gone now. */
     private Prepared prepareFirst(Ticket ticket) {
         try {
-            return prepare(ticket, null, true);
+            return prepare(ticket, null, !ticket.submission.request().dryRun());
         } catch (ReckonException e) {
             if (e.kind() == ReckonException.Kind.USAGE && SameRequest.repeatsItsRun(services, ticket.submission)) {
                 throw new ReckonException(ReckonException.Kind.DATA, e.getMessage(), e);
@@ -282,15 +303,20 @@ public final class Admission {
         if (publisher.isClosed()) {
             throw services.majority().notLeader();
         }
-        return admitted(
-                ticket.laps.time("ledger", () -> services.majority().apply(new Command.Submit(ticket.id, admit))));
+        return admitted(ticket.laps.time(
+                "ledger",
+                () -> services.majority()
+                        .apply(new Command.Submit(
+                                ticket.id, admit.on(ticket.submission.terms().by(ticket.submitter))))));
     }
 
     private static Reply.Admitted admitted(Reply reply) {
         if (reply instanceof Reply.Refused refused) {
-            throw refused.reason() == Reply.Reason.ENDED
-                    ? new ReckonException(ReckonException.Kind.DATA, refused.message())
-                    : Majority.asMistake(refused);
+            throw switch (refused.reason()) {
+                case ENDED -> new ReckonException(ReckonException.Kind.DATA, refused.message());
+                case TOO_MANY_RUNS -> new QueueFullException(refused.message());
+                default -> Majority.asMistake(refused);
+            };
         }
         return (Reply.Admitted) reply;
     }
@@ -302,7 +328,7 @@ public final class Admission {
      */
     public Command.Admit planAgain(Submission submission, @Nullable PinnedInput pinned) {
         try {
-            return prepare(new Ticket("", submission), pinned, false).admit();
+            return prepare(new Ticket("", submission, ""), pinned, false).admit();
         } catch (ReckonException e) {
             if (pinned != null) {
                 pinned.requireHoldersAmong(scheduler.workers().stream()
@@ -317,12 +343,12 @@ public final class Admission {
     public ObjectNode explain(PipelineRequest request) {
         LastSeen.require(request, services.majority());
         return services.planning()
-                .with(request, Instant.now(), viewOf(request), _ -> true, scheduler, new Laps(), Planning::explain);
+                .with(request, Instant.now(), viewOf(request), _ -> {}, scheduler, new Laps(), Planning::explain);
     }
 
     public <T> T planWithoutClaims(PipelineRequest request, Instant now, Function<Planning, T> work) {
         return services.planning()
-                .with(request, now, viewOf(request).withoutClaims(), _ -> true, scheduler, new Laps(), work);
+                .with(request, now, viewOf(request).withoutClaims(), _ -> {}, scheduler, new Laps(), work);
     }
 
     private PublishedView viewOf(PipelineRequest request) {
@@ -338,8 +364,11 @@ public final class Admission {
             PublishedView view = new PublishedView(
                     published,
                     services.warehouse(),
-                    submission.key(),
+                    submission.keyAmong(published),
                     submission.request().replaces());
+            if (submission.isComparison()) {
+                view.compare(new ComparedRuns(services));
+            }
             try {
                 Optional<Instant> earlier = EarlierInput.timeOf(services.majority(), submission.key());
                 Prepared prepared = prepare(ticket, pinned, published, view);
@@ -371,7 +400,7 @@ public final class Admission {
                         : view.runs().stream()
                                 .filter(run ->
                                         run.state().isUndecided() || run.state().isCommitted())
-                                .filter(run -> !ids.contains(run.id()))
+                                .filter(run -> !ids.contains(run.id()) && !run.isTrial())
                                 .toList());
     }
 
@@ -390,7 +419,7 @@ public final class Admission {
                         request,
                         submission.time(),
                         view,
-                        path -> pinned == null || pinned.has(path),
+                        pinned == null ? _ -> {} : pinned::narrow,
                         scheduler,
                         laps,
                         planning -> new Billing(request, planning));
@@ -405,7 +434,11 @@ public final class Admission {
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
         RunProfile profile = repeats.profileOf(submission);
-        if (published.find(submission.key()).isEmpty() && !ticket.id.isEmpty()) {
+        if (request.dryRun()) {
+            Optional.of(TrialWarnings.of(profile, published))
+                    .filter(found -> !found.isEmpty())
+                    .ifPresent(found -> warnings.put(submission.key(), found));
+        } else if (published.find(submission.key()).isEmpty() && !ticket.id.isEmpty()) {
             if (profile.use().declared().stream()
                     .anyMatch(index ->
                             !published.indexes().adoptable(profile, index).isEmpty())) {
@@ -417,7 +450,8 @@ public final class Admission {
             // A queued run cannot wait for another that builds claims, which might be queued behind it.
             laps.time("adoption", () -> publisher.amend(new Adoption(request, profile).fromVariables(published)));
         }
-        return new Prepared(laps.time("encoding", () -> submission.command(billing, profile, published)), repeats);
+        return new Prepared(
+                laps.time("encoding", () -> submission.command(billing, profile, published, view.opened())), repeats);
     }
 
     public ClaimBuilder claimBuilder() {

@@ -15,16 +15,24 @@ import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.planner.Planned;
+import reckon.planner.revise.Revisable;
 import reckon.sql.script.Wording;
 
 /** A planned request, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */
-public record Billing(PipelineRequest request, Pipeline pipeline, Planned planned) {
+public record Billing(PipelineRequest request, Pipeline pipeline, Revisable.Plan plan) {
     public Billing(PipelineRequest request, Planning planning) {
-        this(request, planning.pipeline(), planning.plan());
+        this(
+                request,
+                planning.pipeline(),
+                Revisable.plan(planning.pipeline(), planning.statistics(), planning.options()));
+    }
+
+    public Planned planned() {
+        return plan.planned();
     }
 
     StagePlan stages() {
-        return planned.plan();
+        return planned().plan();
     }
 
     public SortedMap<String, PinnedFile> files() {
@@ -34,7 +42,7 @@ public record Billing(PipelineRequest request, Pipeline pipeline, Planned planne
     /** @param formerDigest as in {@link Night} */
     public RunProfile profile(String formerDigest) {
         Variables read = new Variables(Wording.variablesRead(request.sql(), request.variables()));
-        List<String> files = files().values().stream()
+        List<String> files = InputRecord.filesOf(stages().sources()).stream()
                 .map(file -> file.path() + " " + file.bytes() + " ")
                 .toList();
         NamedSeries series = NamedSeries.of(stages());

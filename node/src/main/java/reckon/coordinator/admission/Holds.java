@@ -14,6 +14,7 @@ import reckon.api.PipelineRequest;
 import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.input.site.SpreadSite;
 import reckon.input.store.StoreRefusal;
 import reckon.plan.ReckonException;
 import reckon.schedule.Standstill;
@@ -64,9 +65,11 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
         }
     }
 
-    /** A run that is in the ledger also waits for a warehouse that fails. */
+    /** A run that is in the ledger also waits for a store that cannot be reached, and a warehouse that fails. */
     public boolean isHeldAtItsTurn(PipelineRequest request, RuntimeException failure) {
-        return isHeld(request, failure) || publisher.problem().isPresent();
+        return isHeld(request, failure)
+                || ReckonException.isOutage(failure)
+                || publisher.problem().isPresent();
     }
 
     private boolean isHeld(PipelineRequest request, RuntimeException failure) {
@@ -79,6 +82,7 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
     public static boolean willPass(RuntimeException failure) {
         return causesOf(failure)
                 .anyMatch(cause -> cause instanceof Absence
+                        || cause instanceof SpreadSite.Silence
                         || (cause instanceof ReckonException known && known.kind() == ReckonException.Kind.THROTTLED));
     }
 

@@ -2,45 +2,91 @@ package reckon.coordinator.admission;
 
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
+import reckon.api.Caller;
+import reckon.api.PipelineRequest;
 import reckon.coordinator.commit.EarlyRecords;
 import reckon.coordinator.running.ActiveRun;
+import reckon.input.Parallel;
 import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
 import reckon.ledger.Run;
+import reckon.net.Release;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.TaskReport;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
+import reckon.plan.night.RunAccount;
 import reckon.plan.night.Scanned;
 import reckon.warehouse.Records;
+import reckon.warehouse.TrialOutput;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
 public record InputVersions(Records records, InputFiles input) {
-    /** Before the commit, so that no committed run lacks its record. Returns the night with that record's name. */
+    /** Before the commit, so that no committed run lacks its records. Returns the night with their names. */
     public @Nullable Night keep(ActiveRun active, List<TaskReport> reports, EarlyRecords ahead) {
         Night night = active.run().profile().night();
-        List<Source> sources = active.plan().stages().sources();
-        SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
-        if (night == null || pinned.isEmpty()) {
-            return night;
+        if (night == null) {
+            return null;
         }
+        List<Source> sources = active.plan().stages().sources();
+        boolean hasInput = !InputRecord.filesOf(sources).isEmpty();
         List<Scanned> scans = scansOf(reports);
         if (active.run().state().isCommitted()) {
-            requireAsCommitted(active.run(), night, sources, InputRecord.of(input.root(), sources, scans));
+            if (hasInput) {
+                requireAsCommitted(active.run(), night, sources, InputRecord.of(input.root(), sources, scans));
+            }
             return night;
         }
-        byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
-        new Delivery(input, active.plan().request().expect()).requireFinished(sources);
+        Optional<byte[]> read = Optional.empty();
+        if (hasInput) {
+            read = Optional.of(ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans)));
+            new Delivery(input, active.plan().request().expect()).requireFinished(sources);
+        }
+        Supplier<byte[]> encoded =
+                () -> accountOf(active.run(), active.plan(), reports).encode();
+        if (active.run().isTrial()) {
+            TrialOutput trial = TrialOutput.of(active.warehouse(), active.run().id());
+            trial.keep(TrialOutput.ACCOUNT, encoded.get());
+            read.ifPresent(bytes -> trial.keep(TrialOutput.INPUT, bytes));
+            return night;
+        }
+        Future<String> account = Parallel.start("account", () -> add("account", encoded.get()));
+        return night.withRecords(read.map(bytes -> add("input", bytes)).orElse(""), Parallel.await(account));
+    }
 
-        String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
+    private String add(String kind, byte[] bytes) {
+        String name = kind + "-" + DigestUtils.sha256Hex(bytes) + ".bin";
         records.add(name, bytes);
-        return night.withInput(name);
+        return name;
+    }
+
+    public static RunAccount accountOf(Run run, AdmittedPlan plan, List<TaskReport> reports) {
+        PipelineRequest request = plan.request();
+        SortedMap<String, Long> rows = new TreeMap<>();
+        run.profile().tables().forEach(table -> rows.put(table, 0L));
+        reports.stream()
+                .flatMap(report -> report.files().stream())
+                .forEach(file -> rows.computeIfPresent(file.table(), (_, sum) -> sum + file.rows()));
+        return new RunAccount(
+                Release.VERSION,
+                Objects.requireNonNullElse(run.terms().submitter(), Caller.CLUSTER.name()),
+                request.file(),
+                request.sql(),
+                request.variables(),
+                request.overrides(),
+                rows,
+                plan.runsRead(),
+                plan.drawn());
     }
 
     /** A run that is made again keeps its record. If that was lost with its files, they must be as they were pinned. */
@@ -63,7 +109,10 @@ public record InputVersions(Records records, InputFiles input) {
     }
 
     public static List<Scanned> scansOf(List<TaskReport> reports) {
-        return reports.stream().flatMap(report -> report.scans().stream()).toList();
+        return reports.stream()
+                .flatMap(report -> report.scans().stream())
+                .filter(scan -> !scan.isSample())
+                .toList();
     }
 
     /** Fails if the run has mixed versions of a file, which can take a second reading of it to tell. */

@@ -1,16 +1,14 @@
 package reckon.coordinator.admission;
 
-import java.nio.file.NoSuchFileException;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.Catalog;
+import reckon.input.catalog.PinnedCopies;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.night.InputRecord;
@@ -23,34 +21,34 @@ public final class PinnedInput {
             return now != null
                     && bytes == now.bytes
                     && fingerprint.equals(now.fingerprint)
-                    && (times.isEmpty() || !Collections.disjoint(times, now.times));
+                    && times.containsAll(now.times);
         }
     }
 
     private final SortedMap<String, Version> versions = new TreeMap<>();
 
-    private final Collection<Source.PinnedFile> files;
+    private final Map<String, Source.PinnedFile> files;
 
     public PinnedInput(List<Source> sources) {
-        files = InputRecord.pinnedFiles(sources).values();
-        Map<String, List<Long>> times = new HashMap<>();
-        sources.stream()
-                .filter(source -> !source.spec().published())
-                .forEach(source -> times.putAll(InputFiles.tellingTimes(source)));
-        InputRecord.pinnedFiles(sources)
-                .forEach((path, file) -> versions.put(
-                        path, new Version(file.bytes(), file.fingerprint(), times.getOrDefault(path, List.of()))));
+        files = InputRecord.pinnedFiles(sources);
+        Map<String, List<Long>> times = PinnedCopies.tellingTimes(sources);
+        files.forEach((path, file) ->
+                versions.put(path, new Version(file.bytes(), file.fingerprint(), times.getOrDefault(path, List.of()))));
     }
 
-    boolean has(String path) {
-        return versions.containsKey(path);
+    /** A copy that was not pinned may be stale. It stays a late one, which is compared before it is read. */
+    void narrow(Catalog catalog) {
+        catalog.keepTo(files::containsKey);
+        catalog.keepToCopies((machine, path) -> {
+            Source.PinnedFile file = files.get(path);
+            return file == null || file.holders().contains(machine);
+        });
     }
 
     void requireHoldersAmong(Set<String> machines) {
-        for (Source.PinnedFile file : files) {
+        for (Source.PinnedFile file : files.values()) {
             if (!file.holders().isEmpty() && Collections.disjoint(file.holders(), machines)) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA, file.withoutHolder(), new NoSuchFileException(file.path()));
+                throw new ReckonException(ReckonException.Kind.DATA, file.withoutHolder(), new Holds.Absence());
             }
         }
     }

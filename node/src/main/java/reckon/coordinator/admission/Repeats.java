@@ -6,13 +6,14 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
-import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Replacements;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run;
+import reckon.plan.Mounts;
 import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
@@ -27,7 +28,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         RunProfile profile = billing.profile(published
                 .find(submission.key())
                 .filter(run -> run.profile().night() == null)
-                .map(_ -> RunDigest.ofFirstRelease(billing))
+                .map(_ -> RunDigest.ofFirstRelease(billing, versions.input()))
                 .orElse(""));
         requireTablesOfFormer(profile, published);
         return profile;
@@ -63,13 +64,13 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         Optional<AdmittedPlan> open = openPlanOf(run);
         // An ETag is no digest of the bytes. A folder's fingerprint is one of some of them.
         if (!alike
-                && open.filter(plan -> !S3Address.matches(plan.request().input())
-                                && !S3Address.matches(versions.input().root()))
+                && open.filter(plan -> isInFolders(plan.request().root())
+                                && isInFolders(versions.input().root()))
                         .isPresent()) {
             throw Majority.asMistake(Refused.keyTaken(run.key()));
         }
         boolean untouched = alike
-                && open.filter(plan -> InputFiles.haveEqualStamps(
+                && open.filter(plan -> PinnedCopies.haveEqualStamps(
                                 plan.stages().sources(), billing.stages().sources()))
                         .isPresent();
         // Otherwise only the bytes that the run has read can tell, and it has their hashes once it has ended.
@@ -93,7 +94,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
 
     /** A run of stored format 1 kept no hash of what it read, so only the times of its files can tell. */
     private void requireUntouchedSince(Run run) {
-        input().flatMap(source -> InputFiles.largeAndWrittenAfter(source, run.admittedAtMillis()).stream())
+        input().flatMap(source -> PinnedCopies.largeAndWrittenAfter(source, run.admittedAtMillis()).stream())
                 .findFirst()
                 .ifPresent(path -> {
                     throw Majority.asMistake(new Refused(
@@ -121,5 +122,10 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .read(view -> view.execution(run.id()))
                 .filter(_ -> run.state().isUndecided())
                 .map(execution -> AdmittedPlan.decode(execution.plan()));
+    }
+
+    private static boolean isInFolders(String root) {
+        Mounts mounts = Mounts.of(root);
+        return mounts.names().stream().map(mounts::placeOf).noneMatch(S3Address::matches);
     }
 }

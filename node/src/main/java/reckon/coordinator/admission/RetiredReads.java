@@ -21,7 +21,7 @@ final class RetiredReads {
         PublishedRuns published = services.majority().readFresh(LedgerView::published);
         Run run = services.majority()
                 .read(view -> view.run(submission.key()))
-                .filter(found -> found.state() == Run.State.PUBLISHED && found.retention() == Retention.KEPT)
+                .filter(Run::hasTables)
                 .filter(found -> found.profile().paths().stream().anyMatch(path -> isGone(path, published)))
                 .orElse(null);
         Night night = run == null ? null : run.profile().night();

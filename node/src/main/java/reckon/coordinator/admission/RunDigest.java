@@ -6,7 +6,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.api.PipelineRequest;
-import reckon.input.pin.FirstFingerprints;
+import reckon.input.catalog.FirstFingerprints;
+import reckon.input.catalog.InputFiles;
 import reckon.plan.Json;
 import reckon.plan.Source.PinnedFile;
 
@@ -24,11 +25,11 @@ public final class RunDigest {
     }
 
     /** With the fingerprints that release 0.1.0 took. It blocks. */
-    public static String ofFirstRelease(Billing billing) {
+    public static String ofFirstRelease(Billing billing, InputFiles input) {
         SortedMap<String, PinnedFile> pinned = new TreeMap<>();
         billing.stages().sources().stream()
                 .filter(source -> !source.spec().published())
-                .flatMap(source -> FirstFingerprints.of(billing.request().input(), source).stream())
+                .flatMap(source -> FirstFingerprints.of(input, source).stream())
                 .forEach(file -> pinned.putIfAbsent(file.path(), file));
         return of(billing.request(), pinned.values());
     }

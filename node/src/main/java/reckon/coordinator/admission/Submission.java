@@ -5,15 +5,24 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.ledger.Command;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.ledger.Terms;
+import reckon.net.Sha256;
+import reckon.plan.Comparisons;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.RunProfile;
 import reckon.plan.StagePlan;
+import reckon.plan.Trials;
+import reckon.plan.night.InputRecord;
 import reckon.planner.explain.Explanation;
+import reckon.sql.index.KeyOrigins;
 import reckon.warehouse.Warehouse;
 
 /**
@@ -22,12 +31,30 @@ import reckon.warehouse.Warehouse;
  * @param deadlineMillis since the epoch, or 0 for none
  */
 public record Submission(String key, PipelineRequest request, Instant time, long deadlineMillis) {
-    static Submission of(PipelineRequest request, Instant now) {
-        return new Submission(keyOf(request), request, now, millisOf(request.deadline()));
+    private static final int TRIAL_KEY_DIGITS = 12;
+
+    static Submission of(String key, PipelineRequest request, Instant now) {
+        return new Submission(key, request, now, millisOf(request.deadline()));
     }
 
-    static String keyOf(PipelineRequest request) {
+    /** No client's ticket has this form. */
+    public static String ticketOfComparison(String key) {
+        return key + " " + UUID.randomUUID();
+    }
+
+    boolean isComparison() {
+        return request.dryRun() && key.startsWith(Comparisons.KEY_PREFIX);
+    }
+
+    /** A trial has a key of its own, which is the same for the repeats of its submission. */
+    static String keyOf(PipelineRequest request, String ticket) {
         String key = request.key();
+        if (request.dryRun()) {
+            Optional.ofNullable(key).ifPresent(Warehouse::checkKey);
+            return ticket.startsWith(Comparisons.KEY_PREFIX)
+                    ? ticket.substring(0, ticket.indexOf(' '))
+                    : Trials.KEY_PREFIX + Sha256.of(ticket).substring(0, TRIAL_KEY_DIGITS);
+        }
         if (key == null) {
             throw new ReckonException(USAGE, "the request needs a `key`");
         }
@@ -35,8 +62,11 @@ public record Submission(String key, PipelineRequest request, Instant time, long
         return key;
     }
 
-    /** @param published what the plan has seen */
-    public Command.Admit command(Billing billing, RunProfile profile, PublishedRuns published) {
+    /**
+     * @param published what the plan was shown
+     * @param read the ids of the runs whose files it has pinned
+     */
+    public Command.Admit command(Billing billing, RunProfile profile, PublishedRuns published, List<String> read) {
         StagePlan plan = billing.stages();
         // A night that reads its own earlier tables would list every night before it, and that for good.
         List<String> covers = readsItsOwnTables(profile)
@@ -44,13 +74,32 @@ public record Submission(String key, PipelineRequest request, Instant time, long
                 : published.shownTo(profile).stream().map(Run::key).toList();
         return new Command.Admit(
                 key,
-                RunDigest.of(request, billing.files().values()),
+                RunDigest.of(request, InputRecord.filesOf(plan.sources())),
                 plan.drawsNumbers(),
                 time.toEpochMilli(),
                 deadlineMillis,
-                new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers).encode(),
+                new AdmittedPlan(
+                                request,
+                                plan,
+                                Explanation.of(billing.planned()),
+                                covers,
+                                new KeyOrigins(billing.pipeline().steps()).drawnOutputs(),
+                                billing.plan().revisable(),
+                                null)
+                        .encode(),
                 profile,
-                published.seenBy(profile));
+                published.seenBy(profile, read));
+    }
+
+    Terms terms() {
+        Terms terms = Terms.of(Priority.parse(request.priority()));
+        return request.dryRun() ? terms.asTrialAt(time.toEpochMilli(), null) : terms;
+    }
+
+    /** The key under which its tables would be found. A trial is compared with every run, that of its key too. */
+    @Nullable
+    String keyAmong(PublishedRuns published) {
+        return !request.dryRun() ? key : published.find(request.key()).isPresent() ? null : request.key();
     }
 
     private boolean readsItsOwnTables(RunProfile profile) {

@@ -16,12 +16,16 @@ public final class Ticket {
     public final String id;
 
     public final Submission submission;
+    /** The name of its token. */
+    public final String submitter;
+
     final Laps laps = new Laps();
     private volatile boolean cancelled;
     private volatile String hold = "";
     private volatile String waitingFor = "its plan, which needs workers and its input";
 
-    Ticket(String id, Submission submission) {
+    Ticket(String id, Submission submission, String submitter) {
+        this.submitter = submitter;
         this.id = id;
         this.submission = submission;
     }

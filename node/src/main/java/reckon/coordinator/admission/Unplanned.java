@@ -23,9 +23,7 @@ public record Unplanned(PipelineRequest request) {
     private static final List<String> SEEN = List.of("");
 
     public static boolean is(Run run) {
-        return run.state() == Run.State.QUEUED
-                && !run.profile().recorded()
-                && !run.profile().reads().isEmpty();
+        return run.isUnplanned();
     }
 
     /** @param awaited the paths that it is known to read */
@@ -36,7 +34,7 @@ public record Unplanned(PipelineRequest request) {
         return new Command.Admit(
                 submission.key(),
                 Sha256.of(Json.TEXT.writeValueAsString(
-                        List.of(request.sql(), request.variables(), request.timeZone(), request.input()))),
+                        List.of(request.sql(), request.variables(), request.timeZone(), request.root()))),
                 request.sql().toLowerCase(Locale.ROOT).contains("next_number"),
                 submission.time().toEpochMilli(),
                 submission.deadlineMillis(),

@@ -1,41 +1,30 @@
 package reckon.coordinator.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.api.Https;
-import reckon.api.NotLeaderException;
-import reckon.api.Relay;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.coordinator.Leadership;
-import reckon.coordinator.Services;
 import reckon.iceberg.catalog.NamespaceStatus;
 import reckon.iceberg.catalog.RestCatalog;
 import reckon.net.Address;
 import reckon.plan.ReckonException;
 
 /**
- * The routes of namespaces, and those of the Iceberg REST catalog. A reader of the catalog knows one address and follows
- * no redirect, so every coordinator gets it the leader's answer.
+ * The routes of namespaces, and those of the Iceberg REST catalog.
  *
  * @param leadership throws unless this coordinator leads
  */
-public record CatalogApi(Address address, Services services, Supplier<Leadership> leadership, Relay relay) {
+public record CatalogApi(Address address, Supplier<Leadership> leadership) {
     private static final String ROOT = "/iceberg";
-    private static final String RELAYED = "relayed";
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(10);
-    private static final Duration PAUSE = Duration.ofMillis(50);
-    private static final int MISDIRECTED = 421;
     private static final int UNAVAILABLE = 503;
 
     private record Creation(@Nullable String pattern) {}
@@ -85,59 +74,17 @@ public record CatalogApi(Address address, Services services, Supplier<Leadership
 
     private Route rest(String path, BiFunction<RestCatalog, Request, RestCatalog.Answer> handler) {
         return Route.get(ROOT + path, request -> {
-            long giveUp = System.nanoTime() + LONGEST_ELECTION.toNanos();
-            while (true) {
-                try {
-                    return Optional.of(sent(handler.apply(host().rest(), request)));
-                } catch (ReckonException e) {
-                    return Optional.of(unavailable(e.getMessage()));
-                } catch (NotLeaderException e) {
-                    if (request.query().containsKey(RELAYED)) {
-                        return Optional.of(new Route.Answer(MISDIRECTED, Map.of()));
+                    try {
+                        return Optional.of(sent(handler.apply(host().rest(), request)));
+                    } catch (ReckonException e) {
+                        return Optional.of(unavailable(e.getMessage()));
                     }
-                    if (System.nanoTime() - giveUp > 0) {
-                        return Optional.of(unavailable("No leader could be reached: " + e.getMessage()));
-                    }
-                    Optional<Route.Answer> answer =
-                            Optional.ofNullable(e.leader()).flatMap(leader -> ask(leader, targetOf(path, request)));
-                    if (answer.isPresent()) {
-                        return answer;
-                    }
-                    var _ = services.changes().await(PAUSE, () -> false);
-                }
-            }
-        });
-    }
-
-    /** Empty if it cannot be reached, or no longer counts as the leader. */
-    private Optional<Route.Answer> ask(String leader, String target) {
-        CompletableFuture<Route.Answer> answer = relay.get(Address.parse(leader), target);
-        var _ = answer.whenComplete((_, _) -> services.changes().signal());
-        while (!services.changes().await(PAUSE, answer::isDone)) {
-            if (!leader.equals(services.majority().otherLeader())
-                    || Thread.currentThread().isInterrupted()) {
-                answer.cancel(true);
-            }
-        }
-        return answer.isCompletedExceptionally()
-                ? Optional.empty()
-                : Optional.of(answer.join()).filter(given -> given.status() != MISDIRECTED);
-    }
-
-    private static String targetOf(String path, Request request) {
-        String target = ROOT + path;
-        for (String argument : request.arguments()) {
-            target = target.replaceFirst("\\*", encode(argument));
-        }
-        return target + "?" + RELAYED + "&parent=" + encode(parentOf(request));
+                })
+                .waitingForALeader(LONGEST_ELECTION);
     }
 
     private static String parentOf(Request request) {
         return request.query().getOrDefault("parent", "");
-    }
-
-    private static String encode(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("*", "%2A");
     }
 
     private static Route.Answer unavailable(String why) {

@@ -22,7 +22,6 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
-import reckon.plan.Retention;
 
 /**
  * The Iceberg catalog for one term. A thread of its own follows the ledger, so that each run gets its snapshot and
@@ -94,7 +93,7 @@ public final class CatalogHost implements Ledger {
 
     @Override
     public void requireOwnWarehouse() {
-        if (!publisher.custody().verify()) {
+        if (!publisher.verify()) {
             publisher.requireInStep();
         }
         services.majority().requireTerm(term);
@@ -105,10 +104,7 @@ public final class CatalogHost implements Ledger {
     }
 
     private static Set<String> keptOf(PublishedRuns runs) {
-        return runs.all().stream()
-                .filter(run -> run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT)
-                .map(Run::id)
-                .collect(Collectors.toSet());
+        return runs.all().stream().filter(Run::hasTables).map(Run::id).collect(Collectors.toSet());
     }
 
     private void follow() {

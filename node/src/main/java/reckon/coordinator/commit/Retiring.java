@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
+import reckon.commit.Recovery;
+import reckon.commit.Survey;
 import reckon.coordinator.Chores;
 import reckon.coordinator.Majority;
-import reckon.coordinator.custody.Custody;
-import reckon.coordinator.custody.Survey;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -24,11 +22,15 @@ import reckon.plan.Retention;
 import reckon.warehouse.Warehouse;
 
 /** Deletes the files of a retired run once no run is reading them, and leaves its record in the warehouse. */
-public record Retiring(Majority majority, Warehouse warehouse, Custody custody) implements Chores.Chore {
+public record Retiring(Majority majority, Warehouse warehouse, Publisher publisher) implements Chores.Chore {
     @Override
     public List<Run> due(LedgerView view) {
-        return view.published().all().stream()
-                .filter(run -> run.retention() == Retention.RETIRING && run.state() == Run.State.PUBLISHED)
+        return view
+                .published()
+                .matching(
+                        Retiring.class,
+                        (_, run) -> run.retention() == Retention.RETIRING && run.state() == Run.State.PUBLISHED)
+                .stream()
                 .filter(run -> readersOf(run, view).isEmpty())
                 .toList();
     }
@@ -47,9 +49,9 @@ public record Retiring(Majority majority, Warehouse warehouse, Custody custody) 
 
     @Override
     public void perform(Run run) {
-        if (!custody.verify()) {
+        if (!publisher.verify()) {
             throw new ReckonException(
-                    ReckonException.Kind.DATA, custody.problem().orElse("the warehouse is not in step"));
+                    ReckonException.Kind.DATA, publisher.problem().orElse("the warehouse is not in step"));
         }
         delete(run, Retention.RETIRED);
         majority.require(new Command.MarkRetired(run.id()));
@@ -68,8 +70,9 @@ public record Retiring(Majority majority, Warehouse warehouse, Custody custody) 
     }
 
     private void delete(Run run, Retention retention) {
-        warehouse.retire(
-                fromManifest(run).orElseGet(() -> fromLedger(majority, run)).with(retention));
+        warehouse.retire(fromManifest(run)
+                .orElseGet(() -> majority.read(view -> Recovery.receiptOf(run, view)))
+                .with(retention));
     }
 
     private Optional<Receipt> fromManifest(Run run) {
@@ -81,12 +84,5 @@ public record Retiring(Majority majority, Warehouse warehouse, Custody custody) 
         } catch (ReckonException unreadable) {
             return Optional.empty();
         }
-    }
-
-    /** For a run whose manifest is lost or damaged. */
-    public static Receipt fromLedger(Majority majority, Run run) {
-        SortedMap<String, Long> ends = new TreeMap<>();
-        run.result().drawn().forEach((series, numbers) -> ends.put(series, numbers.last()));
-        return majority.read(view -> run.receipt(view.ledgerId(), view.appliedIndex(), ends));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import java.util.List;
 import java.util.Set;
 import reckon.coordinator.Services;
+import reckon.coordinator.commit.Publisher;
 import reckon.ledger.LedgerView;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Logbook;
@@ -12,13 +13,13 @@ import reckon.warehouse.Logbook;
 /** The other ledgers that have had this warehouse, and so can publish nothing more. Its methods block. */
 final class FencedLedgers {
     private final Services services;
-    private final Custody custody;
+    private final Publisher publisher;
     private long epoch;
     private Set<String> inLogbook = Set.of();
 
-    FencedLedgers(Services services, Custody custody) {
+    FencedLedgers(Services services, Publisher publisher) {
         this.services = services;
-        this.custody = custody;
+        this.publisher = publisher;
     }
 
     /** @param runId of files that were listed before this call, and so not those of a ledger that takes over after it */
@@ -39,6 +40,6 @@ final class FencedLedgers {
                     .read(null).entries().stream().map(Logbook.Entry::ledgerId).collect(toUnmodifiableSet());
             epoch = now;
         }
-        return inLogbook.contains(ledgerId) && custody.verify();
+        return inLogbook.contains(ledgerId) && publisher.verify();
     }
 }

@@ -5,9 +5,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.commit.Errands;
 import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
 import reckon.coordinator.Threads;
+import reckon.coordinator.commit.CommitHost;
 import reckon.ledger.LedgerView;
 
 /**
@@ -17,6 +19,7 @@ import reckon.ledger.LedgerView;
 public final class FirstLook implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FirstLook.class);
     private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final Duration LONGEST_LOOK = Duration.ofHours(1);
 
     private final ScheduledExecutorService thread = Threads.single("first-look");
 
@@ -30,11 +33,17 @@ public final class FirstLook implements AutoCloseable {
             if (!majority.isKnownCurrent()
                     && majority.otherLeader() != null
                     && majority.read(LedgerView::warehouse).isPresent()
-                    && Survey.take(services, new MissingRuns()).findsLedgerCurrent()) {
+                    && findsLedgerCurrent(services)) {
                 majority.setKnownCurrent(true);
             }
         } catch (RuntimeException e) {
             LOG.debug("The warehouse is looked at again", e);
+        }
+    }
+
+    private static boolean findsLedgerCurrent(Services services) {
+        try (CommitHost host = new CommitHost(services, 0)) {
+            return host.await(LONGEST_LOOK, (machine, now) -> machine.errand(Errands::findsLedgerCurrent, now));
         }
     }
 

@@ -1,13 +1,22 @@
 package reckon.coordinator.custody;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.NotLeaderException;
+import reckon.commit.Custody;
+import reckon.commit.Survey;
 import reckon.coordinator.Services;
 import reckon.coordinator.Threads;
+import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
 import reckon.plan.RunFate;
 
 /** Deletes waste and audits the warehouse. Listing a store can take seconds, which no publication should wait for. */
@@ -15,28 +24,37 @@ public final class Housekeeping implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
-    /** An audit reads every manifest, and may take a hundredth of the time. So may the look for every file. */
+    /** An audit reads every manifest, and may take a hundredth of the time. So may the look for every file, and in a long history that for all waste. */
     private static final int IDLE_FACTOR = 100;
+
+    private static final Duration AUDIT_OF_A_RUN = Duration.ofMillis(2);
+
+    /** Their waste is looked for in every round. */
+    private static final int LATEST_RUNS = 32;
 
     private final ScheduledExecutorService thread = Threads.single("housekeeping");
     private final Services services;
-    private final Custody custody;
+    private final Publisher publisher;
     private final FencedLedgers fenced;
     private long nextAuditNanos = System.nanoTime();
+    private long nextCollectionNanos = System.nanoTime();
+    private boolean hasWorked;
     private long nextLookNanos = System.nanoTime();
 
-    public Housekeeping(Services services, Custody custody) {
+    public Housekeeping(Services services, Publisher publisher) {
         this.services = services;
-        this.custody = custody;
-        fenced = new FencedLedgers(services, custody);
+        this.publisher = publisher;
+        fenced = new FencedLedgers(services, publisher);
     }
 
-    public void start(HangWatch hangs) {
+    public void start() {
         Runnable round = () -> {
             try {
-                if (custody.isInStep()) {
-                    hangs.watch(this::work);
+                if (publisher.isInStep()) {
+                    var _ = publisher.reading(this::work);
                 }
+            } catch (NotLeaderException e) {
+                LOG.debug("The next leader looks through the warehouse", e);
             } catch (RuntimeException e) {
                 LOG.warn("Could not look through the warehouse: {}", e.toString());
             }
@@ -44,10 +62,30 @@ public final class Housekeeping implements AutoCloseable {
         var _ = thread.scheduleWithFixedDelay(round, PAUSE.toMillis(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private void work() {
+    private boolean work() {
+        boolean isLong = services.majority().read(Survey::hasLongHistory);
+        if (isLong && !hasWorked) {
+            // A new leader takes its predecessor to have just done these, or each failover would read the whole
+            // history.
+            long runs = services.majority().read(view -> view.published().all().size());
+            nextAuditNanos = System.nanoTime() + IDLE_FACTOR * runs * AUDIT_OF_A_RUN.toNanos();
+            nextCollectionNanos = nextAuditNanos;
+            nextLookNanos = nextAuditNanos;
+        }
+        hasWorked = true;
         nextAuditNanos = ifDue(nextAuditNanos, this::audit);
-        collect();
+        if (isLong) {
+            services.warehouse().collectAfter(services.majority().read(Housekeeping::latestRuns), this::fateOf);
+            nextCollectionNanos = ifDue(nextCollectionNanos, this::collect);
+        } else {
+            collect();
+        }
         nextLookNanos = ifDue(nextLookNanos, this::lookForFiles);
+        return true;
+    }
+
+    private static Map<String, String> latestRuns(LedgerView view) {
+        return view.runs().reversed().stream().limit(LATEST_RUNS).collect(toMap(Run::id, Run::key));
     }
 
     /** Returns when it is due next. */
@@ -62,17 +100,19 @@ public final class Housekeeping implements AutoCloseable {
 
     /** For any thread. Blocks. */
     public void audit() {
-        custody.audit().ifPresent(new Retiring(services.majority(), services.warehouse(), custody)::repeatUndone);
+        publisher
+                .inCustody(Custody::audit)
+                .ifPresent(new Retiring(services.majority(), services.warehouse(), publisher)::repeatUndone);
     }
 
     /** Blocks. */
     public void lookForFiles() {
-        custody.lookForFiles();
+        publisher.missingRuns().lookForFiles(services.majority().read(LedgerView::runs), services.warehouse());
     }
 
     /** For any thread. Blocks. */
     public void collect() {
-        if (custody.isInStep()) {
+        if (publisher.isInStep()) {
             services.warehouse().collect(this::fateOf);
         }
     }

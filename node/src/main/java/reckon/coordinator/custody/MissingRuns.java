@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import reckon.ledger.Run;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
-import reckon.plan.Retention;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Warehouse;
 
@@ -23,7 +22,7 @@ public final class MissingRuns {
     /** Blocks. A store that does not sync can forget a file, and keep the manifest that was written after it. */
     public void lookForFiles(List<Run> runs, Warehouse warehouse) {
         for (Run run : runs) {
-            if (hasFiles(run) && lacksAFile(run, warehouse)) {
+            if (run.hasTables() && lacksAFile(run, warehouse)) {
                 incomplete.add(run.id());
             } else {
                 incomplete.remove(run.id());
@@ -52,7 +51,7 @@ public final class MissingRuns {
         lookForFiles(runs.stream().filter(run -> incomplete.contains(run.id())).toList(), warehouse);
         Set<String> present = contents.receipts().stream().map(Receipt::runId).collect(toSet());
         List<String> missing = runs.stream()
-                .filter(run -> hasFiles(run) && !present.contains(run.id()))
+                .filter(run -> run.hasTables() && !present.contains(run.id()))
                 .filter(run -> !contents.isRefused(run.key()) || keys.contains(run.key()))
                 .map(Run::key)
                 .toList();
@@ -62,10 +61,6 @@ public final class MissingRuns {
 
     /** As of the last comparison. */
     public boolean contains(Run run) {
-        return hasFiles(run) && (keys.contains(run.key()) || incomplete.contains(run.id()));
-    }
-
-    private static boolean hasFiles(Run run) {
-        return run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT;
+        return run.hasTables() && (keys.contains(run.key()) || incomplete.contains(run.id()));
     }
 }

@@ -11,6 +11,10 @@ import reckon.warehouse.Warehouse;
 
 /** Looks in the warehouse for a run whose commit was the last thing that an earlier release logged of it. */
 public record WarehouseWitness(Warehouse warehouse, String address) implements Witness {
+    /**
+     * Lets an upgrade go on without the warehouse. It is off, since one that is merely not mounted may show that the run was
+     * published. Set it for one start once the warehouse is lost for good: see journal/ledger-logs-decisions.md.
+     */
     private static final String IS_LOST = "reckon.warehouseIsLost";
 
     @Override

@@ -18,8 +18,10 @@ import reckon.plan.index.Amendment;
 public record AbandonedAdoptions(Majority majority, Set<String> awaited) implements Chores.Chore {
     @Override
     public List<Run> due(LedgerView view) {
-        return view.published().all().stream()
-                .filter(run -> run.buildsClaims() && run.retention() == Retention.KEPT)
+        return view
+                .published()
+                .matching(AbandonedAdoptions.class, (_, run) -> run.buildsClaims() && run.retention() == Retention.KEPT)
+                .stream()
                 .filter(run -> !awaited.contains(run.key()) && !isUsed(run, view))
                 .toList();
     }

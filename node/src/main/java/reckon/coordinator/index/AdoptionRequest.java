@@ -31,7 +31,6 @@ import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.index.Amendment;
-import reckon.plan.index.IndexHistory.Held;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
 import reckon.plan.index.UniqueIndex;
@@ -212,7 +211,7 @@ final class AdoptionRequest {
         boolean keeps = before.indexes().entriesOf(index).stream()
                 .filter(entry -> entry.run().equals(run) && entry.origin() == Indexes.Origin.DECLARED)
                 .anyMatch(entry ->
-                        StandingClaims.areWhole(services, new Held(run.key(), Objects.requireNonNull(entry.claims()))));
+                        builder.admission().checks.areWhole(run.key(), Objects.requireNonNull(entry.claims())));
         if (keeps) {
             warnings.add("Run '%s' keeps its own claims in %s, which are whole.".formatted(run.key(), index));
         }

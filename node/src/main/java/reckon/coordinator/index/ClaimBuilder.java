@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import reckon.api.ApiJson;
+import reckon.api.Caller;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Services;
 import reckon.coordinator.admission.Admission;
@@ -120,8 +121,16 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
                 .put("input", "/")
                 .put("max_rejects", Long.MAX_VALUE);
         List<String> kept = runs.getFirst().preamble().isEmpty()
-                ? List.of("variables", "time_zone")
-                : List.of("variables", "time_zone", "input", "input_on_workers", "expect", "expect_files");
+                ? List.of("variables", "time_zone", "priority")
+                : List.of(
+                        "variables",
+                        "time_zone",
+                        "priority",
+                        "input",
+                        "mounts",
+                        "input_on_workers",
+                        "expect",
+                        "expect_files");
         fields.setAll(ApiJson.MAPPER.<ObjectNode>valueToTree(request).retain(kept));
         return ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
     }
@@ -176,7 +185,10 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     private Optional<String> buildUnder(
             String key, Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request) {
         Run run = await(
-                admission.admit(requestFor(key, Lists.map(runs, Map.Entry::getKey), target, request), key),
+                admission.admit(
+                        requestFor(key, Lists.map(runs, Map.Entry::getKey), target, request),
+                        key,
+                        Caller.CLUSTER.name()),
                 now -> !now.state().isUndecided() && now.state() != Run.State.COMMITTED);
         if (run.state() != Run.State.PUBLISHED) {
             throw new ReckonException(
@@ -190,8 +202,8 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
             List<OutputFile> own = ofTable(files, AdoptionSql.tableOf(adoptions.size()));
             String folder = folderOf(target.index, key, adoptions.size());
             services.warehouse().claims().keep(folder, own);
-            adoptions.add(new Amendment.Adopted(
-                    each.getKey().run(), new Claims(target.index, each.getValue(), null, folder, Claims.rowsIn(own))));
+            adoptions.add(
+                    new Amendment.Adopted(each.getKey().run(), Claims.of(target.index, each.getValue(), folder, own)));
         }
         publisher.amend(adoptions);
         long duplicates = Claims.rowsIn(ofTable(files, Amendment.Adopted.DUPLICATES));

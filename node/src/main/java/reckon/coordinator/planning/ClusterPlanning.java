@@ -9,13 +9,14 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Laps;
 import reckon.coordinator.Majority;
 import reckon.coordinator.admission.EarlierInput;
 import reckon.coordinator.admission.Holds;
+import reckon.coordinator.checks.WorkerReads;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.catalog.Catalog;
@@ -28,6 +29,8 @@ import reckon.input.site.SpreadSite;
 import reckon.input.store.InputPlace;
 import reckon.input.store.InputRoots;
 import reckon.ledger.LedgerView;
+import reckon.plan.Lists;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.cost.Conditions;
 import reckon.planner.PlanOptions;
@@ -47,6 +50,9 @@ public final class ClusterPlanning {
 
     private final LocalSite shared;
     private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
+    /** So that tonight is not planned after every night of a backfill that was submitted at once. */
+    private final Semaphore highTurn = new Semaphore(1, true);
+
     private final Disputes disputes;
     private final RemoteSites sites;
     private final String warehouse;
@@ -66,7 +72,7 @@ public final class ClusterPlanning {
             PipelineRequest request,
             Instant now,
             PublishedView published,
-            Predicate<String> paths,
+            Consumer<Catalog> narrowing,
             SchedulerHost scheduler,
             Laps laps,
             Function<Planning, T> work) {
@@ -82,17 +88,11 @@ public final class ClusterPlanning {
                     ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
         }
         InputPlace.check(request.input());
+        request.mounts().values().forEach(InputPlace::check);
         List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
         SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
-        PlanOptions.Cluster cluster = new PlanOptions.Cluster(
-                machines.size(),
-                workers.size(),
-                workers.stream().mapToInt(WorkerInfo::slots).sum(),
-                workers.stream()
-                        .mapToLong(worker -> MemorySplit.plannedBytesPerSlot(worker.memoryBytes(), worker.slots()))
-                        .min()
-                        .orElseThrow());
-        laps.time("turn", this::takeTurn);
+        PlanOptions.Cluster cluster = clusterOf(workers);
+        Semaphore turn = laps.time("turn", () -> takeTurn(Priority.parse(request.priority())));
         try {
             InputSite spread = new SpreadSite(shared, machines);
             Catalog catalog = request.inputOnWorkers()
@@ -101,15 +101,16 @@ public final class ClusterPlanning {
                             Objects.requireNonNullElse(
                                     request.expectFiles(), request.expect().size()),
                             shared,
-                            request.input(),
+                            request.root(),
                             warehouse)
-                    : Catalog.shared(spread, request.input(), warehouse);
-            catalog.keepTo(paths);
-            catalog.readTablesWith(new IcebergTables(() -> EarlierInput.of(majority, records, request.key())));
+                    : Catalog.shared(spread, request.root(), warehouse);
+            narrowing.accept(catalog);
+            catalog.recall(() -> EarlierInput.of(majority, records, request.usedKey()));
+            catalog.readTablesWith(new IcebergTables(catalog.earlierInput()));
             catalog.remember(disputes);
             InputFiles input =
-                    new InputFiles(request.input(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
-            Instant time = EarlierInput.timeOf(majority, request.key()).orElse(now);
+                    new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
+            Instant time = EarlierInput.timeOf(majority, request.usedKey()).orElse(now);
             return Planning.with(
                     request,
                     time,
@@ -120,8 +121,21 @@ public final class ClusterPlanning {
                     laps,
                     planning -> work.apply(measured(planning, now)));
         } finally {
-            turns.release();
+            turn.release();
         }
+    }
+
+    /** @param workers at least one */
+    public static PlanOptions.Cluster clusterOf(List<WorkerInfo> workers) {
+        List<List<WorkerInfo>> machines = Lists.grouped(workers, WorkerInfo::machine);
+        return new PlanOptions.Cluster(
+                machines.size(),
+                workers.size(),
+                machines.stream().mapToInt(WorkerInfo::slotsWithCores).sum(),
+                workers.stream()
+                        .mapToLong(worker -> MemorySplit.plannedBytesPerSlot(worker.memoryBytes(), worker.slots()))
+                        .min()
+                        .orElseThrow());
     }
 
     private Planning measured(Planning planning, Instant now) {
@@ -130,11 +144,15 @@ public final class ClusterPlanning {
         return new Planning(planning.pipeline(), planning.statistics(), options.withConditions(conditions));
     }
 
+    public WorkerReads workerReads(SchedulerHost scheduler) {
+        return new WorkerReads(() -> awaitWorkers(scheduler), sites::sum);
+    }
+
     /** Input on the workers' disks is that of the machines which are up now. */
     public InputFiles inputOf(PipelineRequest request, SchedulerHost scheduler) {
         return new InputFiles(
-                request.input(),
-                shared,
+                request.root(),
+                new SpreadSite(shared, () -> machinesOf(awaitWorkers(scheduler), scheduler)),
                 request.inputOnWorkers() ? machinesOf(awaitWorkers(scheduler), scheduler) : new TreeMap<>());
     }
 
@@ -145,10 +163,15 @@ public final class ClusterPlanning {
         return machines;
     }
 
-    private void takeTurn() {
+    /** Returns what to release. */
+    private Semaphore takeTurn(Priority priority) {
+        if (priority == Priority.HIGH && turns.tryAcquire()) {
+            return turns;
+        }
+        Semaphore queue = priority == Priority.HIGH ? highTurn : turns;
         try {
-            if (turns.tryAcquire(WAIT_FOR_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
-                return;
+            if (queue.tryAcquire(WAIT_FOR_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+                return queue;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,12 +1,14 @@
 package reckon.coordinator.planning;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Laps;
 import reckon.coordinator.Services;
@@ -18,7 +20,9 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.RunProfile;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.night.InputRecord;
 
@@ -41,7 +45,7 @@ public record CommittedPlans(Services services, SchedulerHost scheduler) {
                         request,
                         submission.time(),
                         new PublishedView(published, services.warehouse(), run.key(), request.replaces()),
-                        sizes::containsKey,
+                        catalog -> catalog.keepTo(sizes::containsKey),
                         scheduler,
                         new Laps(),
                         planning -> new Billing(request, planning));
@@ -55,11 +59,11 @@ public record CommittedPlans(Services services, SchedulerHost scheduler) {
         if (changed.isPresent()) {
             throw new ReckonException(DATA, changed.get() + " has changed since the commit");
         }
-        Command.Admit plan = submission.command(billing, billing.profile(""), published);
-        if (!plan.seen().equals(seen)) {
+        RunProfile profile = billing.profile("");
+        if (!published.showsAllOf(profile, seen)) {
             throw new ReckonException(DATA, "published/ no longer shows the runs that it read");
         }
-        return plan;
+        return submission.command(billing, profile, published, Lists.filter(seen, PublishedRuns::isId));
     }
 
     /** A writer does not wait for a reader that has started, so it may have become visible since. */
@@ -67,7 +71,11 @@ public record CommittedPlans(Services services, SchedulerHost scheduler) {
         PublishedRuns visible = services.majority()
                 .read(LedgerView::published)
                 .only(run -> run.state() == Run.State.PUBLISHED || seen.contains(run.id()));
+        Set<String> later = services.majority().read(LedgerView::runs).stream()
+                .dropWhile(run -> !run.id().equals(reader.id()))
+                .map(Run::id)
+                .collect(toSet());
         List<Run> shown = visible.shownTo(reader.profile());
-        return visible.only(run -> seen.contains(run.id()) || !shown.contains(run));
+        return visible.only(run -> seen.contains(run.id()) || !later.contains(run.id()) || !shown.contains(run));
     }
 }

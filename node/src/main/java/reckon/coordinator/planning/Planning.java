@@ -6,19 +6,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Laps;
 import reckon.coordinator.index.StandingClaims;
 import reckon.iceberg.scan.IcebergTables;
+import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
 import reckon.input.site.InputSite;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.night.InputRecord;
@@ -30,6 +38,8 @@ import reckon.planner.explain.Explanation;
 import reckon.planner.rewrite.column.ReadFields;
 import reckon.planner.rewrite.filter.ScanFilters;
 import reckon.sample.EarlySamples;
+import reckon.sample.SampleTable;
+import reckon.sample.SampleTables;
 import reckon.sample.SampledStatistics;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
@@ -52,7 +62,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 request,
                 now,
                 catalog,
-                new InputFiles(request.input(), site, new TreeMap<>()),
+                new InputFiles(request.root(), site, new TreeMap<>()),
                 published,
                 cluster,
                 new Laps(),
@@ -69,11 +79,12 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             Laps laps,
             Function<Planning, T> work) {
         try (catalog;
-                EarlySamples samples = new EarlySamples(request.sql(), catalog::sample)) {
+                SampleTables tables = new SampleTables(catalog::sample);
+                EarlySamples<SampleTable> samples = new EarlySamples<>(request.sql(), tables::of)) {
             PlanOptions options = RequestedOptions.of(request, cluster);
             Delivery delivery = new Delivery(input, request.expect());
             StandingClaims claims = new StandingClaims(published);
-            catalog.show(claims::filesOf);
+            catalog.show(claims);
             BindSettings settings = new BindSettings(
                     request.variables(), now, request.timeZone(), new Histories(claims::history, request.waivers()));
             Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, samples, delivery, laps));
@@ -81,10 +92,20 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
+            requireMountsRead(request, pipeline.sources());
             List<Source> read = ReadFields.of(pipeline);
-            Pipeline checked = delivery.withComparedCopies(catalog.check(pipeline, read, input, delivery::isListed));
-            try (SampledStatistics statistics = laps.time("samples", () -> SampledStatistics.open(read, samples::of))) {
-                return laps.time("planning", () -> work.apply(new Planning(checked, statistics, options)));
+            Future<List<Source>> withoutCopies = Parallel.start("copies", () -> {
+                read.forEach(source -> catalog.refuseCopies(source, delivery.isListed(source), input));
+                return read;
+            });
+            try {
+                Pipeline checked = delivery.withComparedCopies(catalog.check(pipeline, read));
+                try (SampledStatistics statistics =
+                        laps.time("samples", () -> SampledStatistics.of(read, samples::of))) {
+                    return laps.time("planning", () -> work.apply(new Planning(checked, statistics, options)));
+                }
+            } finally {
+                var _ = laps.time("copies", () -> Parallel.await(withoutCopies));
             }
         }
     }
@@ -93,24 +114,36 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PipelineRequest request,
             BindSettings settings,
             Catalog catalog,
-            EarlySamples samples,
+            EarlySamples<?> samples,
             Delivery delivery,
             Laps laps) {
         try {
-            Pipeline bound = Binder.bind(
-                    request.file(),
-                    RejectTable.addTo(
-                            request.sql(),
-                            Objects.requireNonNullElse(request.maxRejects(), RejectTable.DEFAULT_MAX_ROWS)),
-                    settings,
-                    specs -> laps.time("surveys", () -> {
-                        delivery.foresee(specs);
-                        catalog.foresee(specs);
-                    }),
-                    spec -> laps.time(
-                            "pinning",
-                            () -> spec.isTable() ? catalog.outline(spec) : samples.begin(catalog.pin(spec))));
-            return bound.sources().stream().anyMatch(source -> source.spec().isTable())
+            String sql = RejectTable.addTo(
+                    request.sql(), Objects.requireNonNullElse(request.maxRejects(), RejectTable.DEFAULT_MAX_ROWS));
+            boolean countsFiles =
+                    request.expectFiles() != null || !request.expect().isEmpty();
+            Pipeline bound = new FolderPruning(catalog, sql, request.timeZone(), countsFiles)
+                    .bind(
+                            new EarlyBinding(
+                                    catalog,
+                                    samples::begin,
+                                    (foresee, sources) -> Binder.bind(
+                                            request.file(),
+                                            sql,
+                                            settings,
+                                            specs -> laps.time("surveys", () -> {
+                                                delivery.foresee(specs);
+                                                foresee.accept(specs);
+                                            }),
+                                            sources)),
+                            spec -> laps.time(
+                                    "pinning",
+                                    () -> isPinnedLater(spec)
+                                            ? catalog.outline(spec)
+                                            : samples.begin(catalog.pin(spec))));
+            return bound.sources().stream()
+                            .anyMatch(source -> isPinnedLater(source.spec())
+                                    && !source.spec().readsClaims())
                     ? laps.time("tables", () -> withFilesOfTables(bound, catalog))
                     : bound;
         } catch (ReckonException e) {
@@ -119,12 +152,16 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         }
     }
 
-    /** A table may hold years, of which a night reads one day. */
+    /** A table or the earlier runs may hold years, of which a night reads a few days. */
+    private static boolean isPinnedLater(SourceSpec spec) {
+        return spec.isTable() || spec.published();
+    }
+
     private static Pipeline withFilesOfTables(Pipeline bound, Catalog catalog) {
         ScanFilters filters = new ScanFilters(bound);
         List<Source> sources = new ArrayList<>();
         for (Source source : bound.sources()) {
-            sources.add(source.spec().isTable() ? catalog.pin(source.spec(), filters.of(sources.size())) : source);
+            sources.add(isPinnedLater(source.spec()) ? catalog.pin(source.spec(), filters.of(sources.size())) : source);
         }
         return bound.withSources(List.copyOf(sources));
     }
@@ -134,13 +171,15 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         if (request.expectFiles() != null && request.expectFiles() != files) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "expected " + request.expectFiles() + " input files, but found " + files + " under "
+                    "expected " + Plural.of(request.expectFiles(), "input file") + ", but found " + files + " under "
                             + request.input(),
                     files < request.expectFiles() ? new NoSuchFileException(request.input()) : null);
         }
         if (request.inputOnWorkers() && request.expectFiles() == null) {
             for (Source source : sources) {
-                if (!source.spec().published() && !delivery.isListed(source)) {
+                if (!source.spec().published()
+                        && !delivery.isListed(source)
+                        && source.spec().globs().stream().noneMatch(Mounts.of(request.root())::has)) {
                     throw new ReckonException(
                             ReckonException.Kind.USAGE,
                             "--expect lists no file of " + source.spec().globs()
@@ -150,9 +189,30 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         }
     }
 
+    /** With a misspelt name, the run would read what lies under the input instead. An adoption runs only a part of its pipeline. */
+    private static void requireMountsRead(PipelineRequest request, List<Source> sources) {
+        Mounts mounts = Mounts.of(request.root());
+        for (String name : request.mounts().keySet()) {
+            Stream<String> paths = sources.stream()
+                    .filter(source -> !source.spec().published())
+                    .flatMap(source -> Stream.concat(
+                            source.spec().globs().stream(),
+                            source.files().stream().map(Source.PinnedFile::path)));
+            if (Stream.concat(paths, request.expect().stream().map(ExpectedFile::path))
+                            .map(mounts::nameOf)
+                            .noneMatch(name::equals)
+                    && !String.valueOf(request.key()).startsWith(Amendment.Adopted.KEY_PREFIX)) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        "No path of the pipeline begins with %s/, which is mounted. Check its spelling."
+                                .formatted(name));
+            }
+        }
+    }
+
     /** The files of the run's input, each counted once. */
     public static int inputFiles(List<Source> sources) {
-        return InputRecord.pinnedFiles(sources).size();
+        return InputRecord.filesOf(sources).size();
     }
 
     /** The paths that lead to tables of earlier runs, without {@code published/} in front. */

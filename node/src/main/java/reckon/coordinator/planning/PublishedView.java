@@ -2,7 +2,6 @@ package reckon.coordinator.planning;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -11,34 +10,35 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import reckon.coordinator.Services;
-import reckon.coordinator.commit.SharedReads;
+import reckon.coordinator.compare.ComparedRuns;
+import reckon.input.catalog.EarlierRuns;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.plan.Comparisons;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.SourceSpec;
+import reckon.plan.TableOutline;
 import reckon.plan.index.IndexHistory;
 import reckon.planner.rewrite.RowSources;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 
 /** What {@code published/} shows to one request: the ledger says which runs, and their manifests which files. */
-public final class PublishedView {
+public final class PublishedView implements EarlierRuns {
     private static final int PARALLEL_READS = 16;
     /** Every table has it, even without rows. */
     private static final String FIRST_FILE = "part-00000.parquet";
-
-    /** For the process, since its memory is what they take, and a read outlasts its term. */
-    private static final SharedReads WHOLE_READS = new SharedReads(4, Duration.ofSeconds(45));
 
     private final PublishedRuns runs;
     private final Warehouse warehouse;
@@ -48,6 +48,7 @@ public final class PublishedView {
     private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
     private final Set<String> fruitful = new HashSet<>();
     private final Set<String> empty = new ConcurrentSkipListSet<>();
+    private @Nullable ComparedRuns compared;
 
     /** @param key null if the request has none, as for {@code explain} */
     public PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
@@ -81,6 +82,11 @@ public final class PublishedView {
         return new PublishedView(runs, warehouse, key, replaces, false);
     }
 
+    /** Lets the request read runs and trials by their ids. */
+    public void compare(ComparedRuns byId) {
+        compared = byId;
+    }
+
     public IndexHistory history(String index) {
         return showsClaims
                 ? runs.indexes().history(index, key, replaces)
@@ -96,24 +102,80 @@ public final class PublishedView {
     }
 
     /** A file that two paths match is there twice, and is read once. */
-    public List<PublishedFile> filesOf(SourceSpec spec) {
-        List<PublishedPath> paths =
-                spec.globs().stream().map(PublishedPath::new).toList();
-        runs.all().forEach(run -> refuseIfRetired(run, paths));
-        List<Run> shown = runs.all().stream()
-                .filter(run -> paths.stream().anyMatch(path -> runs.shows(run, path, replaces)))
+    @Override
+    public List<PublishedFile> filesOf(SourceSpec spec, Predicate<TableOutline> wanted) {
+        return filesOf(spec, wanted, wanted);
+    }
+
+    @Override
+    public List<PublishedFile> examplesOf(SourceSpec spec) {
+        Set<List<Object>> seen = new HashSet<>();
+        return filesOf(spec, sum -> !seen.contains(sum.kind()), table -> seen.add(table.kind()));
+    }
+
+    private List<PublishedFile> filesOf(
+            SourceSpec spec, Predicate<TableOutline> wantedSum, Predicate<TableOutline> wanted) {
+        if (compared != null) {
+            return compared.filesOf(Comparisons.tableOf(spec).orElseThrow());
+        }
+        List<PublishedPath> paths = Lists.map(spec.globs(), PublishedPath::new);
+        paths.forEach(this::refuseIfRetired);
+        List<Run> shown = runs.shownTo(paths, replaces);
+        List<PublishedPath> sureOfAFile = Lists.filter(paths, path -> path.matchesFile(FIRST_FILE));
+        List<Run> chosen = new ArrayList<>();
+        for (RunGroups.Group group : RunGroups.of(shown).reversed()) {
+            if (paths.stream()
+                    .anyMatch(path -> !sureOfAFile.contains(path)
+                            || !fruitful.contains(path.toString())
+                            || group.mayHave(sum -> path.mayMatchTable(sum.table()) && wantedSum.test(sum)))) {
+                chosen.addAll(Lists.filter(group.runs().reversed(), run -> isWanted(run, paths, sureOfAFile, wanted)));
+            }
+        }
+        List<Run> opened = chosen.reversed().stream()
                 .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::withManifestRead))
                 .toList();
         List<PublishedFile> files = new ArrayList<>();
-        for (Run run : shown) {
+        for (Run run : opened) {
             for (PublishedFile file : filesOf(run)) {
                 files.addAll(Collections.nCopies(timesMatched(run, file, paths), file));
             }
         }
-        if (files.isEmpty()) {
+        if (shown.isEmpty() || (files.isEmpty() && opened.size() == shown.size())) {
             empty.addAll(spec.globs());
         }
         return files;
+    }
+
+    /** Which of a table's files there are, only its manifest tells. */
+    private boolean isWanted(
+            Run run, List<PublishedPath> paths, List<PublishedPath> sureOfAFile, Predicate<TableOutline> wanted) {
+        boolean isWanted = RunGroups.lacksAnOutline(run);
+        for (PublishedPath path : paths) {
+            for (String shownAs : runs.keysShowing(run, path, replaces)) {
+                for (TableOutline table : run.profile().contents()) {
+                    if (path.matches(shownAs, table.table())) {
+                        boolean hasFile = sureOfAFile.contains(path);
+                        isWanted |= !hasFile || wanted.test(table);
+                        if (hasFile) {
+                            fruitful.add(path.toString());
+                        }
+                    } else {
+                        isWanted |= path.matchesButForCase(shownAs, table.table()) && wanted.test(table);
+                    }
+                }
+            }
+        }
+        return isWanted;
+    }
+
+    /** The ids of the runs whose files the request may read. */
+    public List<String> opened() {
+        return compared != null
+                ? compared.opened()
+                : filesByKey.keySet().stream()
+                        .flatMap(opened -> runs.find(opened).stream())
+                        .map(Run::id)
+                        .toList();
     }
 
     /** The paths of its sources without a file, if one of these runs is to publish something under them. */
@@ -131,24 +193,10 @@ public final class PublishedView {
     private List<PublishedFile> filesOf(Run run) {
         List<PublishedFile> files = filesByKey.get(run.key());
         if (files == null) {
-            files = filesIn(warehouse, run);
+            files = PublishedFile.allOf(warehouse, run.key(), run.id());
             filesByKey.put(run.key(), files);
         }
         return files;
-    }
-
-    /** Fails, naming what is missing, unless a run that should be in the warehouse is there as it was published. */
-    public static void requireWhole(Services services, Run run) {
-        if (run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT) {
-            WHOLE_READS.perform(
-                    run.id(),
-                    headway -> PublishedFile.confirm(
-                            services.warehouseAddress(), filesIn(services.warehouse(), run), headway));
-        }
-    }
-
-    public static List<PublishedFile> filesIn(Warehouse warehouse, Run run) {
-        return PublishedFile.allOf(warehouse, run.key(), run.id());
     }
 
     /** A replacement that the source reads under its own key does not also stand in for another. */
@@ -177,9 +225,13 @@ public final class PublishedView {
         return matched ? Math.max(1, times) : 0;
     }
 
-    private static void refuseIfRetired(Run run, List<PublishedPath> paths) {
-        if (run.retention() != Retention.KEPT && paths.stream().anyMatch(path -> path.names(run.key()))) {
-            throw new ReckonException(USAGE, "Run '" + run.key() + "' has been retired, so its tables cannot be read.");
+    private void refuseIfRetired(PublishedPath path) {
+        for (String named : path.namedKeys()) {
+            if (runs.find(named)
+                    .filter(run -> run.retention() != Retention.KEPT)
+                    .isPresent()) {
+                throw new ReckonException(USAGE, "Run '" + named + "' has been retired, so its tables cannot be read.");
+            }
         }
     }
 
@@ -190,6 +242,9 @@ public final class PublishedView {
                 .map(Pipeline.Step::name)
                 .toList();
         List<String> globs = Planning.publishedPaths(pipeline.sources());
+        if (globs.isEmpty()) {
+            return;
+        }
         checkKey(globs, tables);
         checkStandIns(RowSources.of(pipeline).stream()
                 .map(index -> Planning.publishedPaths(List.of(pipeline.sources().get(index))))
@@ -220,10 +275,8 @@ public final class PublishedView {
 
     /** Two readers that would share no run must not both show a replacement, each under one of its keys. */
     private void checkStandIns(List<List<PublishedPath>> readers) {
-        for (Run run : runs.all()) {
-            for (String table : run.profile().replaces() == null
-                    ? List.<String>of()
-                    : run.profile().tables()) {
+        for (Run run : runs.matching("replacements", (_, any) -> any.profile().replaces() != null)) {
+            for (String table : run.profile().tables()) {
                 List<Set<String>> shown = readers.stream()
                         .map(paths -> paths.stream()
                                 .flatMap(path -> runs.keysShowing(run, path, replaces).stream()

@@ -26,8 +26,16 @@ import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.ledger.Command;
 import reckon.ledger.PublishedRuns;
+import reckon.ledger.Replica;
+import reckon.plan.Lists;
 import reckon.plan.RunSettings;
+import reckon.plan.Stage;
+import reckon.plan.StagePlan;
+import reckon.plan.revise.Made;
 import reckon.planner.PlanOptions;
+import reckon.planner.revise.Revisable;
+import reckon.planner.revise.Reviser;
+import reckon.planner.revise.Surprises;
 import reckon.protocol.Work;
 import reckon.sample.MadeUpJob;
 import reckon.sql.Databases;
@@ -69,13 +77,31 @@ public final class Rehearsal {
                 PipelineRequest.class);
     }
 
-    public static void plan(Path folder) throws IOException {
+    /** @param follows whether another coordinator leads. One plan then does, which loads the code. */
+    public static void plan(Path folder, BooleanSupplier follows) throws IOException {
         PipelineRequest request = prepare(folder, ROWS_PER_FILE);
         try (LocalSite site = LocalSite.ofMadeUpFiles()) {
-            for (int i = 0; i < PLANS; i++) {
-                admit(request, site, CLUSTER, Catalog.shared(site, request.input(), request.input()));
+            for (int i = 0; i == 0 || (i < PLANS && !follows.getAsBoolean()); i++) {
+                Billing billing = admit(request, site, CLUSTER, Catalog.shared(site, request.input(), request.input()));
+                if (i == 0) {
+                    revise(billing.plan());
+                }
             }
         }
+    }
+
+    /** As if every task had finished without a row, and the last had then run out of memory. */
+    private static void revise(Revisable.Plan first) {
+        StagePlan plan = first.planned().plan();
+        var made = new Made(
+                Lists.map(plan.stages(), Stage::tasks),
+                Lists.map(plan.stages(), _ -> true),
+                Lists.map(plan.stages(), _ -> 0L),
+                Lists.map(plan.edges(), _ -> new Made.Flow(0, 0, 0, true)),
+                plan.stages().getLast().id(),
+                List.of());
+        var _ = new Reviser(plan, first.revisable())
+                .revise(made, CLUSTER, new Surprises(plan, CLUSTER).in(made, CLUSTER.slots()));
     }
 
     /**
@@ -108,7 +134,8 @@ public final class Rehearsal {
     }
 
     /** Takes a request as far as admission would, but records nothing. */
-    private static void admit(PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Catalog catalog) {
+    private static Billing admit(
+            PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Catalog catalog) {
         Billing billing = Planning.with(
                 request,
                 Instant.now(),
@@ -118,10 +145,12 @@ public final class Rehearsal {
                 cluster,
                 planning -> new Billing(request, planning));
         Command.Admit admit = new Submission("", request, Instant.now(), 0)
-                .command(billing, billing.profile(""), new PublishedRuns(List.of()));
+                .command(billing, billing.profile(""), new PublishedRuns(List.of()), List.of());
+        var _ = new Replica().draft().decide(1, new Command.Submit("made-up", admit));
         var _ = new Work(
                         AdmittedPlan.decode(admit.plan()).stages(),
                         new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))
                 .encode();
+        return billing;
     }
 }

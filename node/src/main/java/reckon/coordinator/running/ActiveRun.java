@@ -4,7 +4,7 @@ import java.util.List;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.AdmittedPlan;
 import reckon.coordinator.planning.Planning;
-import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.Execution;
 import reckon.ledger.Item;
 import reckon.ledger.Run;
@@ -21,18 +21,22 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
     public RunSettings settings() {
         return new RunSettings(
                 run.id(),
-                plan.request().input(),
+                plan.request().root(),
                 warehouse,
                 plan.request().timeZone(),
                 execution.series(),
                 execution.number());
     }
 
+    public boolean hasDeadline() {
+        return run.state().isUndecided() && run.deadlineMillis() != 0;
+    }
+
     RunRequest request() {
         List<RoundItem> agreed = execution.agreed().values().stream()
                 .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
                 .toList();
-        return new RunRequest(stages(), settings(), agreed, run.state().isUndecided() && run.deadlineMillis() != 0);
+        return new RunRequest(stages(), settings(), agreed, hasDeadline(), run.priorityForSlots());
     }
 
     /** A run that is made again is held to the record of what it read, so its input may be a copy. */
@@ -43,7 +47,7 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
             return stages;
         }
         return new StagePlan(
-                Lists.map(stages.sources(), InputFiles::withAnyCopy),
+                Lists.map(stages.sources(), PinnedCopies::withAnyCopy),
                 stages.stages(),
                 stages.edges(),
                 stages.rounds(),

@@ -4,14 +4,26 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import reckon.api.RunDetail;
+import reckon.plan.Lists;
+import reckon.plan.revise.Made;
+import reckon.plan.revise.Revision;
+import reckon.planner.explain.Analysis;
 import reckon.planner.explain.Explanation;
 import reckon.schedule.AttemptView;
 import reckon.schedule.RunView;
 
 /** What the scheduler knew of a run at one moment. Turning it into the API's form is left to another thread. */
 public record RunRecord(
-        Explanation plan, long submittedMillis, long takenMillis, RunView view, List<AttemptView> attempts) {
+        Explanation plan,
+        List<Revision> revisions,
+        List<String> passedOver,
+        @Nullable Made made,
+        long submittedMillis,
+        long takenMillis,
+        RunView view,
+        List<AttemptView> attempts) {
     public RunDetail detail() {
         List<RunDetail.Attempt> bars = attempts.stream().map(this::bar).toList();
         Map<Integer, List<RunDetail.Attempt>> started = bars.stream()
@@ -20,7 +32,14 @@ public record RunRecord(
         List<RunDetail.Stage> stages = view.stages().stream()
                 .map(stage -> stage(stage, started.getOrDefault(stage.id(), List.of())))
                 .toList();
-        return new RunDetail(plan, sinceSubmit(takenMillis), stages, bars);
+        List<Analysis.Times> times = Lists.map(
+                stages, stage -> new Analysis.Times(stage.startMillis(), stage.endMillis(), stage.taskSeconds()));
+        return new RunDetail(
+                plan,
+                made == null ? null : Analysis.of(plan, made, times, revisions, passedOver),
+                sinceSubmit(takenMillis),
+                stages,
+                bars);
     }
 
     private RunDetail.Stage stage(RunView.StageView stage, List<RunDetail.Attempt> started) {

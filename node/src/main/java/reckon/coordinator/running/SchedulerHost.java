@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -27,16 +28,21 @@ import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
 import reckon.coordinator.Threads;
 import reckon.coordinator.admission.AdmittedPlan;
+import reckon.coordinator.admission.DecodedPlans;
 import reckon.coordinator.admission.InputVersions;
+import reckon.coordinator.admission.Inquest;
 import reckon.coordinator.commit.Decisions;
 import reckon.coordinator.commit.Publisher;
 import reckon.gate.GateMessage;
 import reckon.gate.KeptOutWorkers;
+import reckon.input.Parallel;
 import reckon.ledger.Execution;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
+import reckon.planner.revise.ChecksAlone;
 import reckon.protocol.Message;
 import reckon.protocol.Topology;
 import reckon.protocol.WorkerInfo;
@@ -71,6 +77,9 @@ public final class SchedulerHost implements AutoCloseable {
     private final Map<String, ActiveRun> active = new LinkedHashMap<>();
     private final SequencedMap<String, RunRecord> ended = new LinkedHashMap<>();
     private final Set<String> failing = new HashSet<>();
+    /** Of the executions whose plan may still change. */
+    private final Map<String, Revising> revising = new LinkedHashMap<>();
+
     private final Mailbox mailbox = new Mailbox();
     private final AtomicBoolean ledgerChanged = new AtomicBoolean();
     private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
@@ -78,6 +87,7 @@ public final class SchedulerHost implements AutoCloseable {
     private final Decisions decisions;
     private final Publisher publisher;
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
+    private final DecodedPlans plans = new DecodedPlans();
     private final Measuring measuring;
     private Scheduler scheduler;
 
@@ -86,7 +96,6 @@ public final class SchedulerHost implements AutoCloseable {
         this.publisher = publisher;
         measuring = new Measuring(services.majority(), this::workers, this::now);
         decisions = new Decisions(
-                services.majority(),
                 publisher,
                 term,
                 services.scratch(),
@@ -103,6 +112,7 @@ public final class SchedulerHost implements AutoCloseable {
                     readMessages();
                     scheduler.tick(now());
                     followLedger();
+                    reviewPlans();
                 }),
                 0,
                 Scheduler.TICK_MILLIS,
@@ -129,6 +139,11 @@ public final class SchedulerHost implements AutoCloseable {
         }
     }
 
+    /** A new run is about to be planned. */
+    public void expect(Priority priority) {
+        thread.execute(guarded(() -> scheduler.expect(priority, now())));
+    }
+
     public void onLedgerChange() {
         if (ledgerChanged.compareAndSet(false, true)) {
             thread.execute(guarded(() -> {
@@ -141,6 +156,10 @@ public final class SchedulerHost implements AutoCloseable {
     /** Blocks for a moment, as does {@link #progress}. */
     public List<WorkerView> workers() {
         return ask(() -> scheduler.workers());
+    }
+
+    public DecodedPlans plans() {
+        return plans;
     }
 
     public Measuring measuring() {
@@ -171,7 +190,6 @@ public final class SchedulerHost implements AutoCloseable {
 
     @Override
     public void close() {
-        decisions.close();
         measuring.close();
         thread.shutdown();
     }
@@ -181,7 +199,10 @@ public final class SchedulerHost implements AutoCloseable {
                 .flatMap(run -> scheduler
                         .view(runId)
                         .map(view -> new Progress(
-                                view,
+                                decisions
+                                        .waitingFor(runId)
+                                        .map(view::withWaitingFor)
+                                        .orElse(view),
                                 run.figures(view.figures()),
                                 run.plan().explanation().seconds())));
     }
@@ -192,6 +213,11 @@ public final class SchedulerHost implements AutoCloseable {
                         .view(runId)
                         .map(view -> new RunRecord(
                                 run.plan().explanation(),
+                                run.plan().revisable().revisions(),
+                                Optional.ofNullable(revising.get(runId))
+                                        .map(Revising::passedOver)
+                                        .orElse(List.of()),
+                                scheduler.made(runId).orElse(null),
                                 run.run().admittedAtMillis(),
                                 now(),
                                 view,
@@ -205,6 +231,8 @@ public final class SchedulerHost implements AutoCloseable {
         }
         scheduler.end(runId, now());
         active.remove(runId);
+        decisions.forget(runId);
+        revising.remove(runId);
     }
 
     private void followLedger() {
@@ -214,7 +242,8 @@ public final class SchedulerHost implements AutoCloseable {
         List<String> ids = open.stream().map(Run::id).toList();
         failing.retainAll(ids);
         for (String runId : List.copyOf(active.keySet())) {
-            if (!ids.contains(runId)) {
+            // One that is queued has lost its turn to a higher run.
+            if (open.stream().noneMatch(run -> run.id().equals(runId) && run.state() != Run.State.QUEUED)) {
                 end(runId);
             }
         }
@@ -232,12 +261,18 @@ public final class SchedulerHost implements AutoCloseable {
                                 + (run.deadlineMillis() <= run.admittedAtMillis()
                                         ? " passed while the run had not yet reached a leader"
                                         : " passed while the run waited for " + waiting));
-            } else if (run.state() != Run.State.QUEUED && publisher.isInStep() && !failing.contains(run.id())) {
+            } else if (run.state() != Run.State.QUEUED && mayExecute() && !failing.contains(run.id())) {
                 services.majority()
                         .read(view -> view.execution(run.id()))
                         .ifPresent(execution -> begin(run, execution));
             }
         }
+    }
+
+    /** A new leader that found its ledger current as a follower goes on with the runs during its own first look at the warehouse. */
+    private boolean mayExecute() {
+        return publisher.isInStep()
+                || (services.majority().isKnownCurrent() && !publisher.status().hasLooked());
     }
 
     private void begin(Run run, Execution execution) {
@@ -251,7 +286,7 @@ public final class SchedulerHost implements AutoCloseable {
         }
         ActiveRun started;
         try {
-            started = new ActiveRun(run, execution, AdmittedPlan.decode(execution.plan()), services.warehouseAddress());
+            started = new ActiveRun(run, execution, plans.of(execution.plan()), services.warehouseAddress());
         } catch (RuntimeException e) {
             fail(
                     run.id(),
@@ -259,11 +294,57 @@ public final class SchedulerHost implements AutoCloseable {
             return;
         }
         active.put(run.id(), started);
+        revising.remove(run.id());
+        if (run.state().isUndecided() && started.plan().revisable().mayChange()) {
+            revising.put(run.id(), new Revising(run.id(), started.plan()));
+        }
         LOG.info("Run {} ({}) starts execution {}", run.key(), run.id(), execution.number());
         scheduler.start(started.request(), now());
     }
 
+    /** An execution is halted before its successor is logged, so that it cannot also be committed. */
+    private void reviewPlans() {
+        for (String runId : List.copyOf(revising.keySet())) {
+            Revising review = Objects.requireNonNull(revising.get(runId));
+            ActiveRun run = Objects.requireNonNull(active.get(runId));
+            Optional<byte[]> better = review.found();
+            if (!review.isOpen()) {
+                continue;
+            }
+            if (better.isPresent()) {
+                review.close();
+                if (!failing.contains(runId)
+                        && scheduler.halt(runId, run.execution().number(), now())) {
+                    decisions.revise(run, better.get());
+                }
+            } else {
+                scheduler.made(runId).ifPresent(made -> {
+                    if (!review.look(made, this::aliveWorkers, () -> thread.execute(guarded(this::reviewPlans)))) {
+                        review.shortage().ifPresent(cause -> fail(runId, cause));
+                    }
+                });
+            }
+        }
+    }
+
+    private List<WorkerInfo> aliveWorkers() {
+        return scheduler.workers().stream()
+                .filter(WorkerView::alive)
+                .map(WorkerView::worker)
+                .toList();
+    }
+
+    /** What ends the search for failing checks is not why the run has failed. */
     private void fail(String runId, String cause) {
+        failWith(
+                runId,
+                Optional.ofNullable(active.get(runId))
+                        .map(run -> run.plan().inquest())
+                        .map(Inquest::error)
+                        .orElse(cause));
+    }
+
+    private void failWith(String runId, String cause) {
         if (failing.add(runId)) {
             // Later, since the scheduler may be in the middle of a call.
             thread.execute(guarded(() -> decisions.fail(
@@ -323,8 +404,9 @@ public final class SchedulerHost implements AutoCloseable {
                             message instanceof Message.Invite invite
                                     ? new GateMessage.Welcome(
                                             services.warehouseAddress(),
-                                            publisher.custody().mark().orElse(null),
-                                            invite)
+                                            publisher.mark().orElse(null),
+                                            invite,
+                                            !active.isEmpty())
                                     : message);
         }
 
@@ -362,6 +444,12 @@ public final class SchedulerHost implements AutoCloseable {
         @Override
         public void finished(String runId, int execution, List<TaskReport> reports, RunFigures figures) {
             with(runId, execution, run -> {
+                Inquest inquest = run.plan().inquest();
+                if (inquest != null) {
+                    pursue(run, inquest.after(""));
+                    return;
+                }
+                Optional.ofNullable(revising.get(runId)).ifPresent(Revising::close);
                 decisions.commit(run, reports, figures);
                 measuring.finished(run.plan().explanation(), figures);
             });
@@ -369,7 +457,50 @@ public final class SchedulerHost implements AutoCloseable {
 
         @Override
         public void failed(String runId, int execution, ReckonException.Kind kind, String cause) {
-            with(runId, execution, _ -> fail(runId, cause));
+            with(runId, execution, run -> {
+                Revising review = revising.get(runId);
+                Inquest inquest = run.plan().inquest();
+                if (kind == ReckonException.Kind.MEMORY && review != null && review.isOpen()) {
+                    review.ranOutOfMemory(cause);
+                } else if (kind != ReckonException.Kind.DATA) {
+                    fail(runId, cause);
+                } else {
+                    pursue(
+                            run,
+                            inquest == null
+                                    ? Inquest.into(cause, run.plan().revisable().checks())
+                                    : inquest.after(cause));
+                }
+            });
+        }
+
+        private void pursue(ActiveRun run, Inquest inquest) {
+            String runId = run.run().id();
+            if (inquest.isOver() || run.run().state().isCommitted()) {
+                failWith(runId, inquest.error());
+                return;
+            }
+            revising.remove(runId);
+            AdmittedPlan plan = run.plan();
+            var _ = Parallel.start(
+                            "inquest",
+                            () -> plan.revised(
+                                            ChecksAlone.plan(
+                                                    plan.revisable(),
+                                                    plan.stages().sources(),
+                                                    inquest.trying()),
+                                            inquest)
+                                    .encode())
+                    .whenCompleteAsync(
+                            (next, failure) -> with(runId, run.execution().number(), _ -> {
+                                if (failure == null) {
+                                    decisions.revise(run, next);
+                                } else {
+                                    LOG.warn("The checks of run {} could not be planned alone", runId, failure);
+                                    failWith(runId, inquest.error());
+                                }
+                            }),
+                            thread);
         }
 
         @Override

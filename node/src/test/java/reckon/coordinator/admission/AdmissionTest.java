@@ -56,7 +56,7 @@ class AdmissionTest {
     void runThatWaitsForEarlierRunsHoldsUpNoRepeatedKeyDeadlineOrCancellation() throws Exception {
         CoordinatorConfig config = initialized();
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
-                var _ = worker(config, "worker", (_, _, _) -> {});
+                var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             JsonNode first = api.answer("runs", run("first", ENDLESS, null));
@@ -90,7 +90,7 @@ class AdmissionTest {
                 "CREATE TABLE t AS FROM read_csv((SELECT max(hash(range))::VARCHAR FROM range(1000000000000000)))";
         CoordinatorConfig config = initialized();
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
-                var _ = worker(config, "worker", (_, _, _) -> {});
+                var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             assertThat(api.error(run("late", slowToPlan, Instant.now().plusSeconds(1))))
@@ -114,7 +114,7 @@ class AdmissionTest {
     void aCancellationIsNotAnsweredWithAnEarlierOne() throws Exception {
         CoordinatorConfig config = initialized();
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
-                var _ = worker(config, "worker", (_, _, _) -> {});
+                var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             api.answer("runs", run("night", ENDLESS, null));
@@ -136,7 +136,7 @@ class AdmissionTest {
         Map<String, String> night = run("night", ENDLESS, null);
         Map<String, String> billed =
                 run("billed", numbering("range(3) t(id)").replace("INV", "x".repeat(60_000)), null);
-        try (var _ = worker(config, "worker", (_, _, _) -> {});
+        try (var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             String id;
@@ -172,7 +172,7 @@ class AdmissionTest {
         String total = "CREATE TABLE total AS SELECT count(*) FROM read_parquet('published/%s/lines/*.parquet')";
         CoordinatorConfig config = initialized();
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
-                var _ = worker(config, "worker", (_, _, _) -> {});
+                var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             api.answer("runs", run("backfill", ENDLESS, null));
@@ -207,7 +207,8 @@ class AdmissionTest {
         Files.writeString(input.resolve("a.csv"), "a\n1\n");
         WorkerNode.Handler slow = (transport, from, question) -> CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS)
                 .execute(() -> transport.send(
-                        from, new SiteMessage.Failed(((SiteMessage) question).id(), Kind.DATA, "a.csv is damaged")));
+                        from,
+                        new SiteMessage.Failed(((SiteMessage) question).id(), Kind.DATA, "a.csv is damaged", false)));
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
                 var _ = worker(config, "quick", new SiteService(InputRoots.anywhere())::handle);
                 var _ = worker(config, "slow", slow);
@@ -231,7 +232,7 @@ class AdmissionTest {
         String total = "CREATE TABLE total AS SELECT count(*) FROM read_parquet('published/night-*/lines/*.parquet')";
         CoordinatorConfig config = initialized();
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
-                var _ = worker(config, "worker", (_, _, _) -> {});
+                var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             api.answer("runs", run("backfill", ENDLESS, null));
@@ -317,7 +318,7 @@ class AdmissionTest {
         Files.setLastModifiedTime(file, FileTime.fromMillis(0));
         Map<String, String> monday =
                 run("monday", UNBILLED.replace("range(3) t(id)", "read_csv('in/*.csv', types = {id: 'BIGINT'})"), null);
-        try (var _ = worker(config, "worker", (_, _, _) -> {});
+        try (var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             try (var _ = new CoordinatorNode(config, warehouse.toString())) {

@@ -15,9 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.api.NotLeaderException;
+import reckon.commit.Recovery;
 import reckon.coordinator.Keeper;
 import reckon.coordinator.commit.Publisher;
-import reckon.coordinator.commit.RecordingFailures;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -230,10 +230,12 @@ class CustodyTest {
         copy(root.resolve("ledger"), root.resolve("backup"));
         try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
             keeper.majority.require(new Command.Cancel("unwanted"));
-            RecordingFailures chore = new RecordingFailures(keeper.custody);
-            keeper.majority.read(chore::due).forEach(chore::perform);
-            assertThat(keeper.majority.read(chore::due)).isEmpty();
+            Run cancelled = keeper.run("unwanted");
+            assertThat(keeper.publisher.status().owesRecordOf(cancelled)).isTrue();
+            keeper.publisher.start();
+            Keeper.await(() -> !keeper.publisher.status().owesRecordOf(cancelled));
             assertThat(keeper.custody.audit()).isPresent();
+            keeper.publisher.close();
         }
         try (Keeper old = Keeper.resuming(root.resolve("backup"), warehouse)) {
             assertThat(old.problem()).contains("'unwanted'", "coordinator recover");
@@ -247,12 +249,12 @@ class CustodyTest {
     void stagedFilesOfALostLedgersOpenRunAreRemovedAndThoseOfItsSuccessorAreNot() throws Exception {
         Path staging = root.resolve("warehouse.staging");
         try (Keeper lost = founding("lost");
-                Housekeeping stale = new Housekeeping(lost.services, lost.custody)) {
+                Housekeeping stale = new Housekeeping(lost.services, lost.publisher)) {
             lost.bill("monday");
             Path open = Files.createDirectories(staging.resolve(lost.admit("open")));
             Path strangers = Files.createDirectories(staging.resolve("0badcafe-7-open"));
             try (Keeper rebuilt = founding("rebuilt");
-                    Housekeeping housekeeping = new Housekeeping(rebuilt.services, rebuilt.custody)) {
+                    Housekeeping housekeeping = new Housekeeping(rebuilt.services, rebuilt.publisher)) {
                 rebuilt.recover(false);
                 Path own = Files.createDirectories(staging.resolve(rebuilt.admit("own")));
                 stale.collect();
@@ -323,7 +325,7 @@ class CustodyTest {
     @Test
     void retiredRunThatABackupBringsBackIsRetiredAgain() throws Exception {
         try (Keeper keeper = founding("ledger");
-                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.custody)) {
+                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.publisher)) {
             keeper.bill("monday");
             copy(warehouse, root.resolve("backup"));
             keeper.retire("monday");

@@ -75,6 +75,7 @@ class LossCounterTest {
     }
 
     private static WorkerInfo worker(int number, long pid) {
-        return new WorkerInfo("w" + number, "m" + number / 2, "w" + number + ":1", 1, 1, 0, pid, "", "z" + number / 4);
+        return new WorkerInfo(
+                "w" + number, "m" + number / 2, "w" + number + ":1", 1, 1, List.of(), 0, pid, "", "z" + number / 4);
     }
 }

@@ -14,6 +14,9 @@ public sealed interface Amendment {
         /** How the key of a run that builds claims starts. */
         public static final String KEY_PREFIX = "adopt-";
 
+        /** How the names of its tables of keys start. */
+        public static final String TABLE_PREFIX = "adopted_keys_";
+
         /** The table in which a run that builds claims lists the keys that were billed twice or are NULL. */
         public static final String DUPLICATES = "adopted_duplicates";
 

@@ -3,10 +3,18 @@ package reckon.plan.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.plan.Span;
+import reckon.plan.TableOutline;
 import reckon.plan.TaskReport.OutputFile;
 
 /**
@@ -14,26 +22,80 @@ import reckon.plan.TaskReport.OutputFile;
  *
  * @param constantKeys each value as DuckDB writes it in UTC, so that equal keys have equal texts; null if they are in files
  * @param folder the name of those files' folder under the warehouse's {@code .reckon/claims}; null until they are written
+ * @param spans of the keys in those files, as far as they are known
  */
 public record Claims(
         String index,
         List<KeyColumn> columns,
         @Nullable List<List<String>> constantKeys,
         @Nullable String folder,
-        long count) {
+        long count,
+        List<Span> spans) {
 
     /** No table of a pipeline can start with a dot. */
     private static final String TABLE_PREFIX = ".claims-";
 
-    /** Folders are named {@code index/id=number}, so that a scan has the number as a column that costs nothing. */
-    public static final String ID = "id";
+    /** The column in which a source of claims has the key of each one's run. */
+    public static final String HOLDER = "holder";
+
+    /** The part of a source of claims in which a key can be looked up. */
+    public static final String SORTED = "sorted";
+
+    /** The rest: those of release 0.9.0, and keys of a type without spans. */
+    public static final String UNSORTED = "unsorted";
 
     /** Where the folders are, in a warehouse that is a folder and in the paths of published sources. */
     public static final String ROOT = ".reckon/claims/";
 
-    /** The path by which a published source reads the files. */
-    public String glob() {
-        return ROOT + folder + "/*.parquet";
+    /** Where such a source has a value of the first column that no key exceeds, as a literal's text. */
+    public static final String GREATEST = "greatest";
+
+    public Claims {
+        spans = Objects.requireNonNullElse(spans, List.of());
+    }
+
+    public Claims(
+            String index,
+            List<KeyColumn> columns,
+            @Nullable List<List<String>> constantKeys,
+            @Nullable String folder,
+            long count) {
+        this(index, columns, constantKeys, folder, count, List.of());
+    }
+
+    /** The keys in these files, which are kept in that folder. */
+    public static Claims of(String index, List<KeyColumn> columns, String folder, List<OutputFile> files) {
+        List<Span> spans = TableOutline.of(files).map(TableOutline::spans).orElse(List.of());
+        return new Claims(index, columns, null, folder, rowsIn(files), spans);
+    }
+
+    /** The test of a lookup's rows that those beyond all of its claims fail, if the greatest is known. */
+    public static Optional<Expr> couldMatch(Rel.Lookup lookup, Source claims) {
+        Column key = Lists.filter(lookup.keys(), pair -> pair.right().name().equals(keyName(0)))
+                .getFirst()
+                .left();
+        return Optional.ofNullable(claims.dialect().get(GREATEST))
+                .map(text ->
+                        new Expr.Compare(Expr.Comparison.LESS_OR_EQUAL, key.ref(), new Expr.Literal(key.type(), text)));
+    }
+
+    public boolean hasFiles() {
+        return folder != null && count > 0;
+    }
+
+    /** Whether its files hold ranges of the keys, in blocks with known ends. */
+    public boolean isSorted() {
+        return Span.of(keyName(0), spans).isPresent();
+    }
+
+    /** The name of a column in the files, which no name of the user's can clash with. */
+    public static String keyName(int position) {
+        return "key_" + (position + 1);
+    }
+
+    /** Whether the files of this table become claims, and so are written in the order of its columns. */
+    public static boolean isSortedTable(String name) {
+        return isTable(name) || name.startsWith(Amendment.Adopted.TABLE_PREFIX);
     }
 
     /** The hidden table to which workers write an index's keys. */
@@ -59,13 +121,13 @@ public record Claims(
     }
 
     public static String folderOf(String index, String uniqueText) {
-        return index + "/" + ID + "="
+        return index + "/id="
                 + (UUID.nameUUIDFromBytes(uniqueText.getBytes(UTF_8)).getLeastSignificantBits() & Long.MAX_VALUE);
     }
 
     /** @param files all that the run commits, among which every hidden table has at least one */
     public Claims writtenAs(List<OutputFile> files) {
         List<OutputFile> own = Lists.filter(files, file -> file.table().equals(tableOf(index)));
-        return own.isEmpty() ? this : new Claims(index, columns, null, folderOf(own), rowsIn(own));
+        return own.isEmpty() ? this : of(index, columns, folderOf(own), own);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
+import reckon.plan.Type;
 
 /**
  * What one request finds in an index.
@@ -38,6 +39,34 @@ public record IndexHistory(
 
     public static IndexHistory empty(String index) {
         return new IndexHistory(index, List.of(), List.of(), null, List.of());
+    }
+
+    /** The path under {@code published/} by which a source reads the files of the standing claims. */
+    public String standingPath() {
+        return Claims.ROOT + index + "/standing";
+    }
+
+    public String replacedPath() {
+        return Claims.ROOT + index + "/replaced";
+    }
+
+    /** The types that hold the values of these columns and of every run. Only integers can differ. */
+    public List<Type> widest(List<KeyColumn> own) {
+        List<Type> types = new ArrayList<>(Lists.map(own, KeyColumn::type));
+        for (Held held : replaced == null ? standing : Lists.join(standing, List.of(replaced))) {
+            for (int i = 0; i < types.size(); i++) {
+                types.set(i, wider(types.get(i), held.claims.columns().get(i).type()));
+            }
+        }
+        return types;
+    }
+
+    private static Type wider(Type one, Type other) {
+        return one.equals(other) ? one : isHuge(one) || isHuge(other) ? Type.HUGEINT : Type.BIGINT;
+    }
+
+    private static boolean isHuge(Type type) {
+        return type.kind() == Type.Kind.HUGEINT || type.kind() == Type.Kind.UBIGINT;
     }
 
     /** Those that a run must be checked for. */
@@ -87,11 +116,14 @@ public record IndexHistory(
     }
 
     private List<String> claimedAmong(List<List<String>> keys) {
+        Set<List<String>> wanted = new HashSet<>(keys);
         Map<List<String>, List<String>> runs = new HashMap<>();
         for (Held held : standing) {
-            keysOf(held.claims)
-                    .forEach(key ->
-                            runs.computeIfAbsent(key, _ -> new ArrayList<>()).add(held.run));
+            for (List<String> key : keysOf(held.claims)) {
+                if (wanted.contains(key)) {
+                    runs.computeIfAbsent(key, _ -> new ArrayList<>()).add(held.run);
+                }
+            }
         }
         return keys.stream()
                 .filter(runs::containsKey)

@@ -1,6 +1,8 @@
 package reckon.plan.index;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import reckon.plan.Lists;
 import reckon.plan.TaskReport.OutputFile;
 
@@ -11,23 +13,57 @@ import reckon.plan.TaskReport.OutputFile;
  * @param claimed the indexes that it reads through {@code claimed}
  * @param series those that its SQL names by constants
  * @param seriesPrefixes for each series that it computes from its rows, the constant start of the name, which may be empty
+ * @param turn rises from commit to commit, since a higher run can pass one that was admitted before it; 0 until the commit,
+ *     and up to stored format 4
  */
 public record IndexUse(
         List<Claims> claims,
         List<String> claimed,
         List<String> series,
         List<String> seriesPrefixes,
-        IndexHistory.Waivers waivers) {
+        IndexHistory.Waivers waivers,
+        Long turn) {
     public static final IndexUse NONE =
             new IndexUse(List.of(), List.of(), List.of(), List.of(), IndexHistory.Waivers.NONE);
+
+    public IndexUse {
+        turn = Objects.requireNonNullElse(turn, 0L);
+    }
+
+    public IndexUse(
+            List<Claims> claims,
+            List<String> claimed,
+            List<String> series,
+            List<String> seriesPrefixes,
+            IndexHistory.Waivers waivers) {
+        this(claims, claimed, series, seriesPrefixes, waivers, 0L);
+    }
+
+    public IndexUse inTurn(long number) {
+        return new IndexUse(claims, claimed, series, seriesPrefixes, waivers, number);
+    }
 
     /** The names of its indexes, sorted. */
     public List<String> declared() {
         return claims.stream().map(Claims::index).sorted().toList();
     }
 
+    public boolean namesSeries() {
+        return !series.isEmpty() || !seriesPrefixes.isEmpty();
+    }
+
+    public boolean mayShareASeriesWith(IndexUse other) {
+        return !Collections.disjoint(series, other.series) || beginsANameOf(other) || other.beginsANameOf(this);
+    }
+
+    private boolean beginsANameOf(IndexUse other) {
+        return Lists.join(other.series, other.seriesPrefixes).stream()
+                .anyMatch(name -> seriesPrefixes.stream().anyMatch(name::startsWith));
+    }
+
     /** @param files all that the run commits */
     public IndexUse writtenAs(List<OutputFile> files) {
-        return new IndexUse(Lists.map(claims, own -> own.writtenAs(files)), claimed, series, seriesPrefixes, waivers);
+        return new IndexUse(
+                Lists.map(claims, own -> own.writtenAs(files)), claimed, series, seriesPrefixes, waivers, turn);
     }
 }

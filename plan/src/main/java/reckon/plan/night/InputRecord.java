@@ -2,6 +2,8 @@ package reckon.plan.night;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -28,7 +30,7 @@ public record InputRecord(String root, List<File> files) {
                 scans.stream().flatMap(scan -> scan.reads().stream()).collect(groupingBy(FileRead::path));
         return new InputRecord(
                 root,
-                pinnedFiles(sources).values().stream()
+                filesOf(sources).stream()
                         .map(file -> new File(
                                 file.path(),
                                 file.bytes(),
@@ -54,10 +56,21 @@ public record InputRecord(String root, List<File> files) {
     /** By path. Tables of earlier runs are no part of the input. */
     public static SortedMap<String, Source.PinnedFile> pinnedFiles(List<Source> sources) {
         SortedMap<String, Source.PinnedFile> files = new TreeMap<>();
-        sources.stream()
-                .filter(source -> !source.spec().published())
-                .flatMap(source -> source.files().stream())
-                .forEach(file -> files.putIfAbsent(file.path(), file));
+        filesOf(sources).forEach(file -> files.put(file.path(), file));
+        return files;
+    }
+
+    /** The same as a list, which is much quicker to make, since each source is sorted already. */
+    public static List<Source.PinnedFile> filesOf(List<Source> sources) {
+        List<Source.PinnedFile> all = new ArrayList<>();
+        sources.stream().filter(source -> !source.spec().published()).forEach(source -> all.addAll(source.files()));
+        all.sort(Comparator.comparing(Source.PinnedFile::path));
+        List<Source.PinnedFile> files = new ArrayList<>(all.size());
+        for (Source.PinnedFile file : all) {
+            if (files.isEmpty() || !files.getLast().path().equals(file.path())) {
+                files.add(file);
+            }
+        }
         return files;
     }
 

@@ -17,6 +17,7 @@ import reckon.plan.Json;
  * @param variables a hash of the text of each one that the pipeline reads
  * @param values of those variables, the ones that are days or months; releases 0.5.0 to 0.8.0 added hashes of the others
  * @param input the name of its {@link InputRecord} in the warehouse; empty before the commit, or without input
+ * @param account the name of its {@link RunAccount} there; empty before the commit, and up to release 0.9.0
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Night(
@@ -26,6 +27,7 @@ public record Night(
         SortedMap<String, String> variables,
         SortedMap<String, String> values,
         String input,
+        String account,
         String identity,
         boolean mayOverlap,
         List<String> leavesOut,
@@ -44,6 +46,7 @@ public record Night(
         variables = Objects.requireNonNullElse(variables, Collections.emptySortedMap());
         values = Objects.requireNonNullElse(values, Collections.emptySortedMap());
         input = Objects.requireNonNullElse(input, "");
+        account = Objects.requireNonNullElse(account, "");
         identity = Objects.requireNonNullElse(identity, "");
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
         covers = Objects.requireNonNullElse(covers, "");
@@ -57,7 +60,7 @@ public record Night(
             SortedMap<String, String> variables,
             SortedMap<String, String> values,
             String input) {
-        this(timeZone, request, formerDigest, variables, values, input, "", false, List.of(), "", List.of());
+        this(timeZone, request, formerDigest, variables, values, input, "", "", false, List.of(), "", List.of());
     }
 
     /** The recipe of all of a night's hashes. */
@@ -65,7 +68,19 @@ public record Night(
         return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(value)).substring(0, HASH_DIGITS);
     }
 
-    public Night withInput(String record) {
-        return new Night(timeZone, request, formerDigest, variables, values, record);
+    public Night withRecords(String inputRecord, String accountRecord) {
+        return new Night(
+                timeZone,
+                request,
+                formerDigest,
+                variables,
+                values,
+                inputRecord,
+                accountRecord,
+                "",
+                false,
+                List.of(),
+                "",
+                List.of());
     }
 }

@@ -3,10 +3,12 @@ package reckon.planner.estimate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 
 /**
  * What is expected of one operator's rows.
@@ -44,8 +46,12 @@ record Estimate(double rows, Map<Column, Values> columns, List<List<Column>> uni
         }
     }
 
-    /** A column of one branch of a union. */
-    record Part(Estimate branch, Column column) {}
+    /** Where some of the values come from, such as a column of a union's branch. */
+    record Part(Estimate branch, Expr value) {
+        List<Column> columns() {
+            return List.copyOf(value.reads());
+        }
+    }
 
     /** An expression over the fields of a source. */
     record Origin(Rows rows, Expr value) {}
@@ -74,6 +80,37 @@ record Estimate(double rows, Map<Column, Values> columns, List<List<Column>> uni
         double kept = Math.min(1, newRows / rows);
         Estimate thinned = mapSources(source -> source.withCount(source.count() * survival(kept, source.count())));
         return new Estimate(newRows, thinned.columns, uniqueKeys);
+    }
+
+    /**
+     * With the rows that a run has counted. If they are more, so are those of the sources that gave one for each of them.
+     *
+     * @param sourceRows all rows of a source
+     */
+    Estimate counted(double newRows, IntToDoubleFunction sourceRows) {
+        if (newRows <= rows) {
+            return resized(newRows);
+        }
+        Estimate grown = mapSources(source -> 2 * source.count() < rows
+                ? source
+                : source.withCount(
+                        Math.min(sourceRows.applyAsDouble(source.source()), source.count() * newRows / rows)));
+        return new Estimate(newRows, grown.columns, uniqueKeys);
+    }
+
+    /** With the columns of no fixed size so wide that a row takes at least these bytes. */
+    Estimate widened(List<Column> row, double bytes) {
+        double missing =
+                bytes - row.stream().mapToDouble(column -> of(column).bytes()).sum();
+        List<Column> elastic = missing > 0 ? Lists.filter(row, column -> Widths.varies(column.type())) : List.of();
+        Estimate wider = this;
+        for (Column column : elastic) {
+            Values old = of(column);
+            wider = wider.with(
+                    column,
+                    new Values(old.bytes() + missing / elastic.size(), old.maxDistinct(), old.origin(), old.parts()));
+        }
+        return wider;
     }
 
     /** The chance that one of {@code values} evenly repeated values is left when a share of the rows is. */

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -12,7 +13,7 @@ import reckon.planner.estimate.Estimate.Origin;
 import reckon.planner.estimate.Estimate.Rows;
 import reckon.planner.estimate.Estimate.Values;
 
-/** The size of a join, assuming that keys are equally frequent. */
+/** The size of a join, assuming for the most part that keys are equally frequent. */
 final class JoinEstimates {
     /** Anti joins look for exceptions, and there usually are some. */
     private static final double MIN_UNMATCHED_SHARE = 0.05;
@@ -22,6 +23,9 @@ final class JoinEstimates {
 
     /** A sample is too small to show duplicates, but nobody looks for them in a table without any. */
     private static final double MIN_RIVALS_PER_KEY = 0.05;
+
+    /** A larger share of the keys is unlikely to have been picked for being busy. */
+    private static final double FEW_KEYS = 0.01;
 
     private final KeyCounts keyCounts;
     private final Selectivity selectivity;
@@ -37,9 +41,11 @@ final class JoinEstimates {
         double leftDistinct = keyCounts.distinct(left, leftKeys);
         double rightDistinct = keyCounts.distinct(right, rightKeys);
         double domain = domain(left, leftKeys, right, rightKeys);
-        Estimate leftMatched = matched(left, leftKeys, rightDistinct / domain, leftDistinct);
-        Estimate rightMatched = matched(right, rightKeys, leftDistinct / domain, rightDistinct);
-        Estimate pairs = beside(leftMatched, rightMatched, left.rows() * right.rows() / domain);
+        double leftHeat = left.rows() > right.rows() ? heat(left, leftKeys, right, rightKeys, domain) : 1;
+        double rightHeat = left.rows() < right.rows() ? heat(right, rightKeys, left, leftKeys, domain) : 1;
+        Estimate leftMatched = matched(left, leftKeys, rightDistinct / domain, leftDistinct, leftHeat);
+        Estimate rightMatched = matched(right, rightKeys, leftDistinct / domain, rightDistinct, rightHeat);
+        Estimate pairs = beside(leftMatched, rightMatched, left.rows() * right.rows() / domain * leftHeat * rightHeat);
         Estimate inner = selectivity.filter(pairs, join.condition());
         double withMatch = Math.min(leftMatched.rows(), inner.rows());
         return switch (join.kind()) {
@@ -70,7 +76,13 @@ final class JoinEstimates {
         double distinct = keyCounts.distinct(input, keys);
         double otherDistinct = keyCounts.distinct(other, otherKeys);
         double domain = domain(input, keys, other, otherKeys);
-        Estimate matched = matched(input, keys, otherDistinct / domain, distinct);
+        double even = otherDistinct / domain;
+        Estimate matched = matched(
+                input,
+                keys,
+                even,
+                distinct,
+                measuredHeat(input, keys, other, otherKeys, even).orElse(1));
         if (!readSameFields(input, keys, other, otherKeys)) {
             return matched;
         }
@@ -129,17 +141,42 @@ final class JoinEstimates {
                 || readSameFields(left, leftKeys, right, rightKeys)) {
             return present;
         }
-        return Math.max(
-                present,
-                Math.max(keyCounts.unfilteredDistinct(left, leftKeys), keyCounts.unfilteredDistinct(right, rightKeys)));
+        double all =
+                Math.max(keyCounts.unfilteredDistinct(left, leftKeys), keyCounts.unfilteredDistinct(right, rightKeys));
+        // Facts may cover two years of a calendar's two hundred, and then nobody asks for one of the others.
+        double covered = left.rows() > right.rows() ? keyCounts.span(left, leftKeys) : keyCounts.span(right, rightKeys);
+        return Math.max(present, Math.min(all, covered));
+    }
+
+    /**
+     * How many times more rows than usual the matching keys are expected to have. A filter that picks a few keys of many may
+     * well pick the busy ones, so this goes half of the way to their all being as hot as the hottest, on a log scale.
+     */
+    private double heat(Estimate facts, List<Column> keys, Estimate other, List<Column> otherKeys, double domain) {
+        double matchingKeys = keyCounts.distinct(other, otherKeys);
+        double even = matchingKeys / domain;
+        return measuredHeat(facts, keys, other, otherKeys, even)
+                .orElseGet(() -> keys.isEmpty() || even > FEW_KEYS
+                        ? 1
+                        : Math.sqrt(Math.clamp(matchingKeys * keyCounts.hottestShare(facts, keys), even, 1) / even));
+    }
+
+    /** @param even the share of the facts that would match if all keys were as common */
+    private OptionalDouble measuredHeat(
+            Estimate facts, List<Column> keys, Estimate other, List<Column> otherKeys, double even) {
+        return wasMatched(facts, keys)
+                ? OptionalDouble.empty()
+                : keyCounts.matchingShare(facts, keys, other, otherKeys).stream()
+                        .map(share -> share / even)
+                        .findFirst();
     }
 
     private static boolean wasMatched(Estimate side, List<Column> keys) {
         return keys.stream().anyMatch(key -> Double.isFinite(side.of(key).maxDistinct()));
     }
 
-    private static Estimate matched(Estimate side, List<Column> keys, double share, double distinct) {
-        Estimate matched = side.resized(side.rows() * share);
+    private static Estimate matched(Estimate side, List<Column> keys, double share, double distinct, double heat) {
+        Estimate matched = side.resized(side.rows() * share * heat);
         for (Column key : share < MAX_SELECTIVE_SHARE ? keys : List.<Column>of()) {
             matched = matched.with(key, matched.of(key).cappedAt(Math.max(1, distinct * share)));
         }

@@ -67,8 +67,10 @@ final class JoinedFields {
         Optional<Field> left = trace(join.left(), key.left());
         Optional<Field> right = trace(join.right(), key.right());
         if (left.isPresent() && right.isPresent()) {
-            partners.computeIfAbsent(left.get(), _ -> new LinkedHashSet<>()).add(right.get());
-            partners.computeIfAbsent(right.get(), _ -> new LinkedHashSet<>()).add(left.get());
+            // Join order can replace a field by any that is equal to it.
+            Set<Field> equal = new LinkedHashSet<>(partners.getOrDefault(left.get(), Set.of(left.get())));
+            equal.addAll(partners.getOrDefault(right.get(), Set.of(right.get())));
+            equal.forEach(field -> partners.put(field, equal));
         }
     }
 

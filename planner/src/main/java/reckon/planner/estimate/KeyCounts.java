@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.ToDoubleBiFunction;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -20,7 +21,7 @@ import reckon.planner.estimate.Estimate.Values;
 /** The number of distinct keys among an operator's rows, and the share of the most frequent one. */
 final class KeyCounts {
     /** A key that was sampled less often than this may just have been lucky. */
-    private static final int MIN_HOT_ROWS = 16;
+    static final int MIN_HOT_ROWS = 16;
 
     /** By source. Summing thousands of files at each use took most of the planning time. */
     private final double[] sourceRows;
@@ -59,6 +60,18 @@ final class KeyCounts {
         return Math.clamp(product, 1, estimate.rows());
     }
 
+    /** The sampled rows that show all of these keys. None unless they come from one source, and are not its groups. */
+    long sampledRows(Estimate estimate, List<Column> keys) {
+        Map<Rows, List<Column>> groups = bySource(estimate, keys);
+        return groups.size() == 1
+                        && groups.containsValue(keys)
+                        && !groups.keySet().iterator().next().grouped()
+                ? sample(groups.keySet().iterator().next(), values(estimate, keys))
+                        .map(KeySample::rows)
+                        .orElse(0L)
+                : 0;
+    }
+
     /** The distinct keys of the whole source, if all of the columns come from one; else 1. */
     double unfilteredDistinct(Estimate estimate, List<Column> keys) {
         Map<Rows, List<Column>> groups = bySource(estimate, keys);
@@ -67,6 +80,39 @@ final class KeyCounts {
         }
         Rows all = whole(groups.keySet().iterator().next().source());
         return sample(all, values(estimate, keys)).isPresent() ? sampledDistinct(all, values(estimate, keys)) : 1;
+    }
+
+    /** How many values lie between the least and the greatest key, where the sample has met nearly all. Else infinity. */
+    double span(Estimate estimate, List<Column> keys) {
+        Origin origin = keys.size() == 1 ? estimate.of(keys.getFirst()).origin() : null;
+        return origin == null
+                ? Double.POSITIVE_INFINITY
+                : sample(whole(origin.rows().source()), List.of(origin.value()))
+                        .filter(sample -> 2 * sample.seenOnce() < sample.distinct())
+                        .map(KeySample::span)
+                        .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** The share of the facts that meet a row of a filtered small source, as measured. Empty for any other join. */
+    OptionalDouble matchingShare(Estimate facts, List<Column> keys, Estimate other, List<Column> otherKeys) {
+        Origin own = keys.size() == 1 ? facts.of(keys.getFirst()).origin() : null;
+        Origin theirs = keys.size() == 1 ? other.of(otherKeys.getFirst()).origin() : null;
+        if (own == null
+                || theirs == null
+                || own.rows().grouped()
+                || theirs.rows().passed().equals(Expr.Literal.TRUE)
+                || rows(theirs.rows().source()) >= rows(own.rows().source())) {
+            return OptionalDouble.empty();
+        }
+        double stillThere = theirs.rows().count() / Math.max(1, passing(theirs.rows()));
+        return statistics.matchingShare(sampled(own), sampled(theirs)).stream()
+                .map(share -> Math.min(1, share * stillThere))
+                .findFirst();
+    }
+
+    private static Statistics.Values sampled(Origin origin) {
+        return new Statistics.Values(
+                origin.rows().source(), origin.value(), origin.rows().passed());
     }
 
     double hottestShare(Estimate estimate, List<Column> keys) {
@@ -114,7 +160,7 @@ final class KeyCounts {
             ToDoubleBiFunction<Estimate, List<Column>> measure) {
         Double value = known.get(part);
         if (value == null) {
-            value = measure.applyAsDouble(part.branch(), List.of(part.column()));
+            value = measure.applyAsDouble(part.branch(), part.columns());
             known.put(part, value);
         }
         return value;
@@ -131,9 +177,12 @@ final class KeyCounts {
     private double sampledDistinct(Rows rows, List<Expr> keys) {
         Optional<KeySample> sample = sample(rows, keys);
         if (sample.isEmpty()) {
-            return rows.count();
+            Rows all = whole(rows.source());
+            return rows.passed().equals(Expr.Literal.TRUE) || sample(all, keys).isEmpty()
+                    ? rows.count()
+                    : DistinctValues.thinned(sampledDistinct(all, keys), all.count(), rows.count());
         }
-        double passing = passing(rows);
+        double passing = Math.max(passing(rows), rows.count());
         double distinct = DistinctValues.estimate(sample.get(), passing);
         if (keys.size() > 1) {
             Rows all = rows.withCount(passing);
@@ -181,7 +230,7 @@ final class KeyCounts {
         return new Rows(0, source, Expr.Literal.TRUE, rows(source), false);
     }
 
-    private double rows(int source) {
+    double rows(int source) {
         return sourceRows[source];
     }
 

@@ -67,7 +67,7 @@ final class Selectivity {
                 sampled.computeIfAbsent(origin.get().rows(), _ -> new ArrayList<>())
                         .add(origin.get().value());
             } else {
-                guessed *= guess(input, term);
+                guessed *= byBranches(input, term).orElseGet(() -> guess(input, term));
             }
         }
         Estimate result = input;
@@ -95,6 +95,23 @@ final class Selectivity {
         Rows passed = new Rows(rows.reading(), rows.source(), both, Math.max(1, rows.count() * share), rows.grouped());
         return input.resized(input.rows() * share)
                 .mapSources(other -> other.reading() == rows.reading() ? passed : other);
+    }
+
+    /** A test of one column of a union, if the sample can answer it for every branch. */
+    private OptionalDouble byBranches(Estimate input, Expr term) {
+        List<Estimate.Part> parts =
+                term.reads().size() == 1 ? input.of(term.reads().getFirst()).parts() : List.of();
+        double rows = 0;
+        double passing = 0;
+        for (Estimate.Part part : parts) {
+            Expr own = term.substitute(_ -> part.value());
+            if (trace(part.branch(), own).isEmpty()) {
+                return OptionalDouble.empty();
+            }
+            rows += part.branch().rows();
+            passing += filter(part.branch(), own).rows();
+        }
+        return parts.size() > 1 ? OptionalDouble.of(passing / rows) : OptionalDouble.empty();
     }
 
     private double share(Estimate input, Expr predicate) {
@@ -141,7 +158,7 @@ final class Selectivity {
         }
         // The labels of a union's branches are few and uneven, and a reader may well ask for the commonest.
         return compare.left() instanceof Expr.Ref ref
-                        && !input.of(ref.column()).parts().isEmpty()
+                        && input.of(ref.column()).parts().size() > 1
                 ? keyCounts.hottestShare(input, List.of(ref.column()))
                 : EQUALITY;
     }

@@ -9,6 +9,12 @@ final class Widths {
 
     private Widths() {}
 
+    static boolean varies(Type type) {
+        return type.kind() == Type.Kind.VARCHAR
+                || type.kind() == Type.Kind.BLOB
+                || !type.children().isEmpty();
+    }
+
     static double of(Type type) {
         return switch (type.kind()) {
             case BOOLEAN, TINYINT, UTINYINT -> 1;

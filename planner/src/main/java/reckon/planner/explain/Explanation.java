@@ -82,14 +82,20 @@ public record Explanation(
 
     public record Prices(double stream, double keep, double durable) {}
 
-    /** @param operatorClass free, sealed or agreed */
+    /**
+     * @param operatorClass free, sealed or agreed
+     * @param mostRows the most that would be no surprise
+     * @param edges those that together carry all of its rows, if any do
+     */
     public record OperatorLine(
             String step,
             String operator,
             @JsonProperty("class") String operatorClass,
             long rows,
+            @JsonProperty("most_rows") long mostRows,
             int tasks,
-            String how) {}
+            String how,
+            List<Integer> edges) {}
 
     /** @param constantKeys null if workers compute them */
     public record IndexLine(
@@ -200,7 +206,9 @@ public record Explanation(
                 operator.text(),
                 operator.operatorClass().label(),
                 operator.rows(),
+                operator.mostRows(),
                 operator.tasks(),
-                operator.how());
+                operator.how(),
+                operator.edges());
     }
 }

@@ -1,8 +1,11 @@
 package reckon.planner.explain;
 
+import static reckon.planner.explain.Tables.bytes;
+import static reckon.planner.explain.Tables.count;
+import static reckon.planner.explain.Tables.seconds;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,7 +17,7 @@ import reckon.plan.cost.Conditions;
 final class ExplanationText {
     private final Explanation chosen;
     private final List<Explanation> plans;
-    private final StringBuilder text = new StringBuilder();
+    private final Tables tables = new Tables();
 
     ExplanationText(Explanation chosen) {
         this.chosen = chosen;
@@ -32,7 +35,7 @@ final class ExplanationText {
         stages();
         edges();
         costs();
-        return text.toString();
+        return tables.text();
     }
 
     private void totals() {
@@ -43,11 +46,11 @@ final class ExplanationText {
         rows.add(row("tasks", plan -> Integer.toString(plan.tasks())));
         rows.add(row("shuffled", plan -> bytes(plan.shuffledBytes())));
         rows.add(row("time", plan -> seconds(plan.seconds())));
-        section("Plan (rows, bytes and times are estimates)", rows);
+        tables.section("Plan (rows, bytes and times are estimates)", rows);
     }
 
     private void indexes() {
-        section(
+        tables.section(
                 "Unique indexes",
                 Lists.map(
                         chosen.indexes(),
@@ -63,7 +66,7 @@ final class ExplanationText {
     }
 
     private void rewrites(String title, boolean applied) {
-        section(
+        tables.section(
                 title,
                 chosen.rewrites().stream()
                         .filter(note -> note.applied() == applied)
@@ -73,7 +76,7 @@ final class ExplanationText {
 
     private void operators() {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("step", "operator", "class", "rows", "tasks", "how"));
+        rows.add(List.of("step", "operator", "class", "rows", "up to", "tasks", "how"));
         String step = "";
         for (Explanation.OperatorLine line : chosen.operators()) {
             rows.add(List.of(
@@ -81,11 +84,13 @@ final class ExplanationText {
                     line.operator(),
                     line.operatorClass(),
                     count(line.rows()),
+                    line.mostRows() > line.rows() ? count(line.mostRows()) : "",
                     Integer.toString(line.tasks()),
                     line.how()));
             step = line.step();
         }
-        section("Operators (free streams, sealed waits for its own producers, agreed needs one value for all)", rows);
+        tables.section(
+                "Operators (free streams, sealed waits for its own producers, agreed needs one value for all)", rows);
     }
 
     private void rounds() {
@@ -93,7 +98,7 @@ final class ExplanationText {
         int most = plans.stream().mapToInt(Explanation::rounds).max().orElseThrow();
         IntStream.range(0, most)
                 .forEach(round -> rows.add(row(Integer.toString(round + 1), plan -> items(plan, round))));
-        section("Rounds", rows);
+        tables.section("Rounds", rows);
     }
 
     private static String items(Explanation plan, int round) {
@@ -114,7 +119,7 @@ final class ExplanationText {
                         seconds(stage.taskSeconds()),
                         String.join(", ", Lists.distinct(stage.folds())),
                         stage.name())));
-        section("Stages", rows);
+        tables.section("Stages", rows);
     }
 
     private void edges() {
@@ -134,11 +139,11 @@ final class ExplanationText {
         if (!rows.isEmpty()) {
             rows.addFirst(List.of("stages", "routing", "rows", "bytes", "stream", "keep", "durable", "mode"));
         }
-        section("Edges (with the time that each mode is expected to add)", rows);
+        tables.section("Edges (with the time that each mode is expected to add)", rows);
     }
 
     private void costs() {
-        section(
+        tables.section(
                 "Costs (what the prices of edges rest on)",
                 Lists.map(
                         chosen.costs(),
@@ -158,51 +163,5 @@ final class ExplanationText {
 
     private List<String> row(String label, Function<Explanation, String> cell) {
         return Stream.concat(Stream.of(label), plans.stream().map(cell)).toList();
-    }
-
-    private void section(String title, List<List<String>> rows) {
-        if (rows.isEmpty()) {
-            return;
-        }
-        text.append(text.isEmpty() ? "" : "\n").append(title).append('\n');
-        int[] widths = IntStream.range(0, rows.getFirst().size())
-                .map(column -> rows.stream()
-                        .mapToInt(row -> row.get(column).length())
-                        .max()
-                        .orElseThrow())
-                .toArray();
-        for (List<String> row : rows) {
-            StringBuilder line = new StringBuilder();
-            for (int column = 0; column < widths.length; column++) {
-                line.append("  ")
-                        .append(row.get(column))
-                        .repeat(' ', widths[column] - row.get(column).length());
-            }
-            text.append(line.toString().stripTrailing()).append('\n');
-        }
-    }
-
-    private static String count(long rows) {
-        return scaled((double) rows, List.of("", "K", "M", "B", "T"));
-    }
-
-    private static String bytes(long bytes) {
-        return scaled((double) bytes, List.of(" B", " KB", " MB", " GB", " TB"));
-    }
-
-    private static String seconds(double seconds) {
-        if (seconds < 0.0001) {
-            return "<0.1 ms";
-        }
-        return seconds < 1 ? scaled(seconds * 1000, List.of(" ms")) : scaled(seconds, List.of(" s"));
-    }
-
-    /** With each unit a thousand times the one before. */
-    private static String scaled(double value, List<String> units) {
-        if (value >= 999.5 && units.size() > 1) {
-            return scaled(value / 1000, units.subList(1, units.size()));
-        }
-        return String.format(Locale.ROOT, value < 9.95 && value != Math.rint(value) ? "%.1f" : "%.0f", value)
-                + units.getFirst();
     }
 }

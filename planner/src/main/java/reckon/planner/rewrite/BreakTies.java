@@ -43,6 +43,26 @@ final class BreakTies implements Liveness.Visitor {
         return Liveness.walk(pipeline, context, new BreakTies(pipeline, true));
     }
 
+    /**
+     * Values that are equal but look different are parted after all ties, so a dead column would come before that and
+     * decide what an output shows. Such a plan cannot carry dead columns.
+     */
+    static boolean ordersEqualForms(Pipeline pipeline) {
+        return pipeline.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .flatMap(rel -> switch (rel) {
+                    case Rel.Dedup r -> Lists.join(r.keys(), SortKey.columnsOf(r.orderBy()), r.ties()).stream();
+                    case Rel.Window r -> Lists.join(r.keys(), SortKey.columnsOf(r.orderBy()), r.ties()).stream();
+                    case Rel.Limit r -> Lists.join(SortKey.columnsOf(r.orderBy()), r.ties()).stream();
+                    case Rel.Aggregate r ->
+                        r.calls().stream()
+                                .filter(BreakTies::showsOrder)
+                                .flatMap(call -> SortKey.columnsOf(call.orderBy()).stream());
+                    default -> Stream.<Column>empty();
+                })
+                .anyMatch(column -> column.type().hidesDifferences());
+    }
+
     @Override
     public Rel enter(Rel rel, Set<Column> liveColumns) {
         Set<Column> live = everyColumn ? new HashSet<>(rel.columns()) : liveColumns;

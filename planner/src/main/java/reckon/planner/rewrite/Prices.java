@@ -22,6 +22,9 @@ public record Prices(List<Source> sources, Estimator estimator, Cluster cluster)
     /** The share of a worker's memory that a sieve may take. */
     private static final double SIEVE_MEMORY_SHARE = 0.15;
 
+    /** With more, its bits pass too many others. */
+    private static final double MOST_LISTED_KEYS = 8e6;
+
     private static final double HELD_MEMORY_SHARE = 0.25;
 
     /** Scanning once more what the operator needs for the given columns. */
@@ -44,6 +47,11 @@ public record Prices(List<Source> sources, Estimator estimator, Cluster cluster)
                 : bytesPerSlot / Speed.DISK.assumed();
     }
 
+    /** Encoding rows for a later stage on their own worker, and decoding them there. */
+    public double setAside(Rel rel) {
+        return 2 * estimator.bytes(rel) * Costs.PACKED_SHARE / Speed.CODEC.assumed() / cluster.slots();
+    }
+
     /** Sending rows by key and finding each one's key on arrival. */
     public double exchange(double rows, double rowBytes) {
         double perByte = (1 - 1.0 / cluster.workers()) / Speed.LINK.assumed() + 2 / Speed.CODEC.assumed();
@@ -55,12 +63,23 @@ public record Prices(List<Source> sources, Estimator estimator, Cluster cluster)
     }
 
     /** Sending a sieve, and trying rows on it. */
-    public double sieve(double keys, double probedRows) {
-        double bytes = keys * Estimator.SIEVE_BYTES_PER_KEY;
-        double workerMemoryBytes = (double) cluster.memoryBytesPerSlot() * cluster.slots() / cluster.workers();
+    public double sieve(double bytes, double probedRows) {
+        double workerMemoryBytes = (double) cluster.memoryBytesPerSlot()
+                * Math.max(cluster.slots(), cluster.workers())
+                / cluster.workers();
         return bytes > SIEVE_MEMORY_SHARE * workerMemoryBytes
                 ? Double.POSITIVE_INFINITY
                 : SIEVE_WAIT_SECONDS + broadcast(bytes) + probedRows * SIEVE_PROBE_SECONDS / cluster.slots();
+    }
+
+    /** The same for a sieve that gets its keys as they are. */
+    public double listedSieve(double keyRows, double probedRows) {
+        double bytes = keyRows * Long.BYTES;
+        return keyRows > MOST_LISTED_KEYS || bytes > SIEVE_MEMORY_SHARE * (double) cluster.memoryBytesPerSlot()
+                ? Double.POSITIVE_INFINITY
+                : 2 * Costs.waitSeconds(cluster)
+                        + broadcast(bytes * Costs.PACKED_SHARE)
+                        + (keyRows + probedRows / cluster.slots()) * Costs.KEY_BIT_SECONDS;
     }
 
     /** The operator and all below it, apart from scans and sieves. */
@@ -75,10 +94,13 @@ public record Prices(List<Source> sources, Estimator estimator, Cluster cluster)
         double seconds = estimator.rows(input) * Costs.rowSeconds(rel) / cluster.slots();
         if (rel instanceof Rel.Join join) {
             Rel right = join.right();
+            double inPlace = broadcast(estimator.bytes(right)) + estimator.rows(right) * Costs.BUILD_ROW_SECONDS;
             seconds += exchange(right)
                     + Math.min(
                             exchange(input),
-                            broadcast(estimator.bytes(right)) + estimator.rows(right) * Costs.BUILD_ROW_SECONDS);
+                            inPlace
+                                    - Costs.sparedProbeSeconds(join, estimator.rows(input), estimator.rows(join))
+                                            / cluster.slots());
         } else if (rel instanceof Rel.Aggregate) {
             seconds += exchange(
                     Math.min(estimator.rows(input), estimator.rows(rel) * cluster.slots()), estimator.rowBytes(rel));

@@ -99,6 +99,7 @@ public final class Rels {
                     Rel.SieveBits _,
                     Rel.Sieve _,
                     Rel.Receive _,
+                    Rel.Lookup _,
                     Rel.AssignRange _,
                     Rel.Sample _ -> "the " + rel.getClass().getSimpleName().toLowerCase(Locale.ROOT);
         };

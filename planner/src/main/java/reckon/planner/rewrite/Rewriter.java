@@ -5,16 +5,19 @@ import reckon.plan.Pipeline;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
-import reckon.planner.rewrite.aggregate.BinFloatSums;
+import reckon.planner.rewrite.aggregate.AggregateBeforeJoin;
 import reckon.planner.rewrite.aggregate.ExactStatistics;
+import reckon.planner.rewrite.aggregate.GroupDistinctValues;
+import reckon.planner.rewrite.aggregate.JoinTotals;
 import reckon.planner.rewrite.aggregate.RankQuantiles;
-import reckon.planner.rewrite.aggregate.SplitVariances;
+import reckon.planner.rewrite.aggregate.RollUpGroups;
 import reckon.planner.rewrite.column.BlankDeadValues;
 import reckon.planner.rewrite.column.FreshIds;
 import reckon.planner.rewrite.column.PruneColumns;
 import reckon.planner.rewrite.filter.MoveFilters;
 import reckon.planner.rewrite.filter.ReduceByKey;
 import reckon.planner.rewrite.filter.SieveJoins;
+import reckon.planner.rewrite.join.LookUpClaims;
 import reckon.planner.rewrite.join.NarrowRows;
 import reckon.planner.rewrite.join.OrderJoins;
 import reckon.planner.rewrite.join.RankBeforeJoin;
@@ -76,10 +79,6 @@ public final class Rewriter {
             run(CheckGaps::apply);
         }
         run(ExactStatistics::apply);
-        run(SplitVariances::apply);
-        run(FreshIds::apply);
-        run(BinFloatSums::apply);
-        run(FreshIds::apply);
         run(BreakTies::onLiveColumns);
         run(FreshIds::apply);
     }
@@ -96,6 +95,8 @@ public final class Rewriter {
             run(MoveFilters::apply);
             run(Rule.INLINE_VIEWS, InlineViews::apply);
             if (sweep == 0) {
+                run(Rule.ROLL_UP_GROUPS, RollUpGroups::apply);
+                run(Rule.JOIN_TOTALS, JoinTotals::apply);
                 run(Rule.INLINE_VIEWS, RescanViews::apply);
             }
             run(Rule.SIMPLIFY_JOINS, SimplifyJoins::apply);
@@ -107,10 +108,13 @@ public final class Rewriter {
     private void reduceCost() {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
         run(CheckSpellings::apply);
+        run(Rule.LOOK_UP_CLAIMS, LookUpClaims::apply);
         run(Rule.RANK_BEFORE_JOIN, RankBeforeJoin::apply);
         run(Rule.ORDER_JOINS, SinkSemiJoins::apply);
         run(OrderJoins::apply);
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        run(Rule.ROLL_UP_GROUPS, GroupDistinctValues::apply);
+        run(Rule.AGGREGATE_BEFORE_JOIN, AggregateBeforeJoin::apply);
         run(Rule.NARROW_ROWS, NarrowRows::apply);
         run(Rule.SHARE_EQUAL_STEPS, ShareEqualSteps::apply);
         run(FreshIds::apply);
@@ -120,7 +124,8 @@ public final class Rewriter {
 
     private void finish() {
         run(DropUnreadViews::apply);
-        run(context.options.enabled(Rule.PRUNE_COLUMNS) ? PruneColumns::apply : BreakTies::onRemainingColumns);
+        boolean prunes = context.options.enabled(Rule.PRUNE_COLUMNS) || BreakTies.ordersEqualForms(pipeline);
+        run(prunes ? PruneColumns::apply : BreakTies::onRemainingColumns);
         run(FreshIds::apply);
     }
 

@@ -13,8 +13,10 @@ import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.Type;
 import reckon.planner.ExprText;
 import reckon.planner.Rule;
+import reckon.planner.SplitCall;
 
 /** Places aggregates: in part before the exchange where that pays, and distinct ones on all workers. */
 final class Aggregates {
@@ -23,6 +25,12 @@ final class Aggregates {
      * but real keys are clustered or skewed, and the partial result is also what keeps a hot key off one task.
      */
     private static final double LEAST_ROWS_PER_GROUP = 3;
+
+    private static final double ROWS_PER_STATE = 10;
+    private static final int SEVERAL_KEYS = 3;
+    private static final double MOST_SENT_SHARE = 0.75;
+    /** With more, texts come in dictionaries, whose words an aggregate compares once. */
+    private static final double ROWS_PER_WORD = 100;
 
     private final Context context;
     private final Graph graph;
@@ -37,20 +45,24 @@ final class Aggregates {
         double groups = context.estimator().rows(aggregate);
         String few = keys.isEmpty() ? "it has no keys" : "its input is small";
         if (context.grouping().isGrouped(input, keys)) {
-            return Placed.after(input, input, whole(input, keys, aggregate.calls(), groups), few);
+            return Placed.after(input, input, last(input, aggregate, groups), few);
         }
         if (context.options().enabled(Rule.REUSE_PARTITIONING) && RangeAggregate.suits(input, aggregate)) {
             Optional<List<SplitCall>> split = split(aggregate.calls());
-            if (split.isPresent()) {
+            if (split.isPresent() && split.get().stream().noneMatch(SplitCall::hasStates)) {
                 return inRanges(aggregate, split.get(), input, groups);
             }
         }
         int partitions = context.exchanges().partitions(input);
         boolean hot = keys.isEmpty() || context.grouping().isHot(aggregate.input(), keys, partitions);
-        if (context.allows(Rule.COMBINE_EARLY) && (hot || groups * LEAST_ROWS_PER_GROUP <= input.count())) {
+        if (context.allows(Rule.COMBINE_EARLY) && (hot || meetInTasks(keys, input, groups))) {
             Optional<List<SplitCall>> split = split(aggregate.calls());
-            if (split.isPresent() && !aggregate.columns().isEmpty()) {
+            if (split.isPresent() && !aggregate.columns().isEmpty() && (hot || pays(split.get(), input, groups))) {
                 Rows partial = partial(input, keys, split.get(), groups);
+                Optional<Clusters> clusters = Clusters.of(context, aggregate.input(), partial, keys);
+                if (clusters.isPresent()) {
+                    return inClusters(aggregate, split.get(), partial, clusters.get(), groups);
+                }
                 Rows grouped = keys.isEmpty() && partial.tasks() > 1
                         ? context.exchanges().collect(partial)
                         : context.grouping().regroup(partial, keys, aggregate);
@@ -58,17 +70,133 @@ final class Aggregates {
                 offerSample(aggregate, split.get(), input, results);
                 return Placed.after(input, grouped, results, few).preceded("in part where the rows are");
             }
-            if (hot
+            // Spreading takes two more exchanges, so it is only for a key that would keep all other slots waiting.
+            int atOnce = Math.min(partitions, context.options().cluster().slots());
+            if ((keys.isEmpty() || context.grouping().isHot(aggregate.input(), keys, atOnce))
                     && partitions > 1
-                    && split(Lists.map(aggregate.calls(), Aggregates::withoutDistinct))
+                    && split(Lists.map(aggregate.calls(), AggregateCall::withoutDistinct))
                             .isPresent()
                     && aggregate.calls().stream().anyMatch(AggregateCall::distinct)) {
                 return spreadDistinct(aggregate, input);
             }
         }
+        // An exchange that later steps reuse would only be put off.
+        Optional<Clusters> clusters = Clusters.of(context, aggregate.input(), input, keys)
+                .filter(_ ->
+                        context.grouping().coarsest(keys, aggregate, partitions).equals(keys));
+        if (clusters.isPresent()) {
+            // A task's partial results are nearly all final, so they cost nothing even if no two rows meet.
+            return split(aggregate.calls())
+                    .filter(split -> context.allows(Rule.COMBINE_EARLY)
+                            && !split.isEmpty()
+                            && split.stream().noneMatch(SplitCall::hasStates))
+                    .map(split ->
+                            inClusters(aggregate, split, partial(input, keys, split, groups), clusters.get(), groups))
+                    .orElseGet(() -> new Placed(
+                            last(clusters.get().regroup(input, keys), aggregate, groups),
+                            clusters.get().how()));
+        }
         Rows grouped = context.grouping().regroup(input, keys, aggregate);
         String reason = keys.isEmpty() ? "it has no keys, and needs all of its rows at once" : few;
-        return Placed.after(input, grouped, whole(grouped, keys, aggregate.calls(), groups), reason);
+        return Placed.after(input, grouped, last(grouped, aggregate, groups), reason);
+    }
+
+    /** A dedup keeps rows as they came, where an aggregate copies each new key. That is quicker if few of them repeat. */
+    private Rows last(Rows input, Rel.Aggregate aggregate, double groups) {
+        List<Column> keys = aggregate.keys();
+        boolean dedups = aggregate.calls().isEmpty()
+                && groups * LEAST_ROWS_PER_GROUP > input.count()
+                && keys.stream()
+                        .anyMatch(key -> key.type().equals(Type.VARCHAR)
+                                && context.estimator().distinct(aggregate.input(), List.of(key)) * ROWS_PER_WORD
+                                        > input.count())
+                && keys.stream().noneMatch(key -> key.type().hidesDifferences());
+        return dedups
+                ? graph.map(
+                        input, groups, rows -> new Rel.Dedup(Rel.Project.keep(rows, keys), keys, List.of(), List.of()))
+                : overDistinctValues(input, aggregate, groups)
+                        .orElseGet(() -> whole(input, keys, aggregate.calls(), groups));
+    }
+
+    /**
+     * Where all DISTINCT calls take the same values, the task groups by those too, and then again without them. Both steps
+     * can spill, which one group of a DISTINCT call cannot.
+     */
+    private Optional<Rows> overDistinctValues(Rows input, Rel.Aggregate aggregate, double groups) {
+        List<Column> keys = aggregate.keys();
+        List<AggregateCall> distinct =
+                Lists.filter(aggregate.calls(), call -> !call.distinctOn().isEmpty());
+        List<AggregateCall> others =
+                Lists.filter(aggregate.calls(), call -> call.distinctOn().isEmpty());
+        List<AggregateCall> plain = Lists.map(distinct, AggregateCall::withoutDistinct);
+        List<List<Column>> values = Lists.distinct(Lists.map(distinct, AggregateCall::distinctOn));
+        // Without keys and rows, a count would be the sum of no counts.
+        if (values.size() != 1
+                || (keys.isEmpty() && !others.isEmpty())
+                || split(plain).isEmpty()) {
+            return Optional.empty();
+        }
+        List<Column> finer = Lists.distinct(Lists.join(keys, values.getFirst()));
+        return split(others)
+                .filter(_ -> finer.stream().noneMatch(key -> key.type().hidesDifferences()))
+                .map(split -> merge(
+                        whole(
+                                input,
+                                finer,
+                                partialCalls(split),
+                                Math.min(input.count(), context.estimator().distinct(aggregate.input(), finer))),
+                        keys,
+                        others,
+                        split,
+                        plain,
+                        groups));
+    }
+
+    private Map<SplitCall.Partial, AggregateCall> mergesOf(List<SplitCall> split) {
+        Map<SplitCall.Partial, AggregateCall> calls = new LinkedHashMap<>();
+        split.stream()
+                .flatMap(call -> call.partials().stream())
+                .forEach(partial ->
+                        calls.put(partial, partial.merging(partial.call().result(), graph::column)));
+        return calls;
+    }
+
+    private static Function<SplitCall.Partial, Expr> resultsOf(Map<SplitCall.Partial, AggregateCall> merges) {
+        return partial ->
+                Objects.requireNonNull(merges.get(partial)).result().ref().castTo(partial.mergedType());
+    }
+
+    /** A combination of several keys is seldom common, however skewed each is. */
+    private static boolean meetInTasks(List<Column> keys, Rows input, double groups) {
+        return groups * LEAST_ROWS_PER_GROUP <= input.count()
+                && (keys.size() < SEVERAL_KEYS
+                        || Context.rowsAfterCombining(input, groups) <= MOST_SENT_SHARE * input.count());
+    }
+
+    /** A statistic's state costs as much as several rows, to send and to merge. */
+    private static boolean pays(List<SplitCall> split, Rows input, double groups) {
+        return split.stream().noneMatch(SplitCall::hasStates)
+                || Context.rowsAfterCombining(input, groups) * ROWS_PER_STATE <= input.count();
+    }
+
+    /** A partial result that has stayed is the only one of its group. */
+    private Placed inClusters(
+            Rel.Aggregate aggregate, List<SplitCall> split, Rows partial, Clusters clusters, double groups) {
+        List<Column> keys = aggregate.keys();
+        List<Node> parts = clusters.regroup(partial, keys).parts();
+        Rows stayed = Rows.of(parts.getFirst());
+        Rows moved = Rows.of(parts.getLast());
+        double groupsPerRow = groups / partial.count();
+        Rows whole = split.stream().anyMatch(SplitCall::hasStates)
+                ? merge(stayed, keys, aggregate.calls(), split, groupsPerRow * stayed.count())
+                : finish(
+                        stayed,
+                        keys,
+                        aggregate.calls(),
+                        split,
+                        each -> each.call().result().ref());
+        Rows merged = merge(moved, keys, aggregate.calls(), split, groupsPerRow * moved.count());
+        return new Placed(new Rows(List.of(whole.only(), merged.only())), clusters.how());
     }
 
     private Placed inRanges(Rel.Aggregate aggregate, List<SplitCall> split, Rows input, double groups) {
@@ -121,7 +249,7 @@ final class Aggregates {
 
     private Optional<List<SplitCall>> split(List<AggregateCall> calls) {
         List<SplitCall> split = calls.stream()
-                .flatMap(call -> SplitCall.of(call, graph).stream())
+                .flatMap(call -> SplitCall.withStates(call, graph::column).stream())
                 .toList();
         return split.size() == calls.size() ? Optional.of(split) : Optional.empty();
     }
@@ -139,19 +267,24 @@ final class Aggregates {
 
     private Rows merge(
             Rows grouped, List<Column> keys, List<AggregateCall> calls, List<SplitCall> split, double groups) {
-        Map<SplitCall.Partial, AggregateCall> merges = new LinkedHashMap<>();
-        split.stream()
-                .flatMap(call -> call.partials().stream())
-                .forEach(partial ->
-                        merges.put(partial, partial.merging(partial.call().result(), graph)));
+        return merge(grouped, keys, calls, split, List.of(), groups);
+    }
+
+    /** @param more calls to make beside the merging ones */
+    private Rows merge(
+            Rows grouped,
+            List<Column> keys,
+            List<AggregateCall> calls,
+            List<SplitCall> split,
+            List<AggregateCall> more,
+            double groups) {
+        Map<SplitCall.Partial, AggregateCall> merges = mergesOf(split);
         return finish(
-                whole(grouped, keys, List.copyOf(merges.values()), groups),
-                keys,
+                whole(grouped, keys, Lists.join(List.copyOf(merges.values()), more), groups),
+                Lists.join(keys, Lists.map(more, AggregateCall::result)),
                 calls,
                 split,
-                partial -> Build.cast(
-                        Objects.requireNonNull(merges.get(partial)).result().ref(),
-                        partial.call().result().type()));
+                resultsOf(merges));
     }
 
     /** @param merged a partial result over all rows of its group */
@@ -177,16 +310,16 @@ final class Aggregates {
         List<Column> keys = aggregate.keys();
         double groups = context.estimator().rows(aggregate);
         List<Rows> results = new ArrayList<>();
-        for (List<AggregateCall> calls : Lists.grouped(aggregate.calls(), Aggregates::distinctOn)) {
+        for (List<AggregateCall> calls : Lists.grouped(aggregate.calls(), AggregateCall::distinctOn)) {
             Rel source = aggregate.input();
             Rows rows = input;
-            List<Column> values = distinctOn(calls.getFirst());
+            List<Column> values = calls.getFirst().distinctOn();
             if (!values.isEmpty()) {
                 Rel.Aggregate pairs = new Rel.Aggregate(source, Lists.distinct(Lists.join(keys, values)), List.of());
                 rows = place(pairs, input).rows();
                 source = pairs;
             }
-            results.add(place(new Rel.Aggregate(source, keys, Lists.map(calls, Aggregates::withoutDistinct)), rows)
+            results.add(place(new Rel.Aggregate(source, keys, Lists.map(calls, AggregateCall::withoutDistinct)), rows)
                     .rows());
         }
         Rows joined = results.getFirst();
@@ -208,21 +341,5 @@ final class Aggregates {
                 context.exchanges().hash(renamed, copies, partitions).handle(),
                 Build.sameGroup(keys, copies));
         return Rows.of(graph.add(Rel.Project.keep(join, Lists.join(left.columns(), values)), groups));
-    }
-
-    private static List<Column> distinctOn(AggregateCall call) {
-        return call.distinct()
-                ? Lists.distinct(Lists.join(call.arguments(), List.of(call.filter())).stream()
-                        .flatMap(argument -> argument.reads().stream())
-                        .toList())
-                : List.of();
-    }
-
-    /** The call over rows that are distinct already. */
-    private static AggregateCall withoutDistinct(AggregateCall call) {
-        return distinctOn(call).isEmpty()
-                ? call
-                : new AggregateCall(
-                        call.result(), call.function(), call.arguments(), false, call.filter(), call.orderBy());
     }
 }

@@ -3,7 +3,6 @@ package reckon.planner.stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -30,9 +29,7 @@ final class Build {
 
     /** Keys under which NULL matches NULL, as it does in a group. */
     static List<Rel.JoinKey> sameGroup(List<Column> left, List<Column> right) {
-        return IntStream.range(0, left.size())
-                .mapToObj(i -> new Rel.JoinKey(left.get(i), right.get(i), true))
-                .toList();
+        return Rel.JoinKey.pairs(left, right, true);
     }
 
     static Rel.Join join(Rel.JoinKind kind, Rel left, Rel right, List<Rel.JoinKey> keys) {
@@ -40,7 +37,7 @@ final class Build {
     }
 
     static Expr cast(Expr value, Type type) {
-        return value.type().equals(type) ? value : new Expr.Cast(value, type, false);
+        return value.castTo(type);
     }
 
     /** An operator whose result has the type of its left operand. */

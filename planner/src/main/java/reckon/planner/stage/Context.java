@@ -71,7 +71,11 @@ record Context(
 
     /** The rows that are left when each task keeps one for each of the groups that it meets. */
     static double rowsAfterCombining(Rows input, double groups) {
-        double cells = groups * input.tasks();
-        return cells * -Math.expm1(-input.count() / cells);
+        return rowsAfterCombining(input.count(), input.tasks(), groups);
+    }
+
+    static double rowsAfterCombining(double rows, int tasks, double groups) {
+        double cells = groups * tasks;
+        return cells * -Math.expm1(-rows / cells);
     }
 }

@@ -79,6 +79,13 @@ final class Cuts {
                 List.of(new Assignment(range, Expr.call("generate_series", Type.listOf(Type.INTEGER), first, last))));
     }
 
+    /** Adds each row's range, in that column. */
+    static Rows assign(Context context, Rows input, List<SortKey> order, Rows cuts, Column range) {
+        Graph graph = context.graph();
+        Rel all = context.smallValues().at(cuts, input).handle();
+        return graph.inOrderTo("route", () -> graph.map(input, rows -> new Rel.AssignRange(rows, order, all, range)));
+    }
+
     static List<SortKey> withoutRepeats(List<SortKey> order) {
         return Lists.map(Lists.grouped(order, SortKey::column), List::getFirst);
     }

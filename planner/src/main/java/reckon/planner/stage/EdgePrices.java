@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
 import reckon.plan.Stage;
@@ -38,6 +39,7 @@ public final class EdgePrices {
     private final PlanOptions options;
     private final PlanOptions.Cluster cluster;
     private final Timeline timeline;
+    private final Map<Integer, List<Edge>> outputs;
     private final double memorySpeed;
     private final double linkSpeed;
     private final double diskSpeed;
@@ -63,6 +65,7 @@ public final class EdgePrices {
         this.options = options;
         cluster = options.cluster();
         timeline = new Timeline(this.plan, cluster);
+        outputs = plan.edges().stream().collect(Collectors.groupingBy(Edge::producer));
         memorySpeed = Speed.MEMORY.assumed() * conditions.speed(Speed.TASKS).value();
         linkSpeed = conditions.speed(Speed.LINK).value();
         diskSpeed = conditions.speed(Speed.DISK).value();
@@ -127,11 +130,12 @@ public final class EdgePrices {
     private Price price(Edge edge, boolean mayBeCopied) {
         Stage producer = plan.stages().get(edge.producer());
         Rerun rerun = reruns.computeIfAbsent(producer.id(), _ -> rerun(producer));
-        // Until the run ends, a lost task may need the edge again.
-        double exposedHours = (timeline.seconds() - timeline.startSeconds(producer.id())) / 3600;
-        double failures = failureRate * cluster.workers() * exposedHours;
+        // The mean block is made halfway through its stage. Until the run ends, a lost task may need it again.
+        double failuresASecond = failureRate * cluster.workers() / 3600;
+        Exposure exposure = Exposure.between(
+                failuresASecond * timeline.halfDoneSeconds(producer.id()), failuresASecond * timeline.seconds());
+        double failures = exposure.failures();
         double bytes = (double) edge.bytes() * Costs.PACKED_SHARE;
-        double slotBytes = bytes / Math.min(producer.tasks(), cluster.slots());
         double resend = bytes
                 * failure.machines()
                 / cluster.machines()
@@ -143,11 +147,27 @@ public final class EdgePrices {
         double redoStreamed =
                 Math.max(rerun.shareSeconds(), staysHome(edge) ? 0 : hitsReader * fullSeconds(rerun.all()));
         double stream = failures * (redoStreamed + resend);
-        boolean fits = slotBytes <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
-        double keep = slotBytes / (fits ? memorySpeed : diskSpeed) + failures * (rerun.shareSeconds() + resend);
-        double copy = syncSeconds + slotBytes * (1 / linkSpeed + 1 / diskSpeed);
-        double durable = copy * stragglerFactor(Math.min(producer.tasks(), cluster.slots()))
-                + failures * (resend + failure.takesBothCopies() * rerun.shareSeconds());
+        double inAnyCase = failures * (resend + failure.takesBothCopies() * rerun.shareSeconds());
+        // A task runs again for any edge that it has lost, so a copy saves nothing unless its other edges are copied
+        // too.
+        List<Edge> others =
+                Lists.filter(outputs.getOrDefault(producer.id(), List.of()), other -> other.id() != edge.id());
+        double copiedBytes =
+                slotBytes(edge) + others.stream().mapToDouble(this::slotBytes).sum();
+        double slowest = stragglerFactor(Math.min(producer.tasks(), cluster.slots()));
+        double sending = copiedBytes / linkSpeed;
+        double keep = keepingSeconds(edge)
+                + inAnyCase
+                + exposure.keptSeconds((1 - failure.takesBothCopies()) * rerun.shareSeconds(), sending);
+        double syncing = slowest * (syncSeconds + copiedBytes / diskSpeed);
+        double durable = slowest * sending
+                + Math.max(
+                        0,
+                        syncing
+                                - others.stream()
+                                        .mapToDouble(this::keepingSeconds)
+                                        .sum())
+                + inAnyCase;
 
         if (plan.makesChoice(producer.id())) {
             return new Price(stream, keep, durable, Edge.Mode.DURABLE, "its stage makes a choice");
@@ -171,6 +191,17 @@ public final class EdgePrices {
         return staysHome(edge) || failures == 0 || risk(rerun.all())
                 ? new Price(stream, keep, durable, Edge.Mode.STREAM, "cheapest")
                 : new Price(stream, keep, durable, safe, "streamed, one lost machine would undo too much");
+    }
+
+    private double slotBytes(Edge edge) {
+        return (double) edge.bytes()
+                * Costs.PACKED_SHARE
+                / Math.min(plan.stages().get(edge.producer()).tasks(), cluster.slots());
+    }
+
+    private double keepingSeconds(Edge edge) {
+        boolean fits = slotBytes(edge) <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
+        return slotBytes(edge) / (fits ? memorySpeed : diskSpeed);
     }
 
     /** Takes on the risk of running these stages again in full, if the bound leaves room for it. */

@@ -42,6 +42,16 @@ final class Exchanges {
         return sizing.partitions(sizing.hedged(rows), graph.bytes(rows));
     }
 
+    /** Whether one task would need several times its memory to hold them. */
+    boolean outgrowsOneTask(Rows rows) {
+        return sizing.partitions(0, graph.bytes(rows)) >= RESIZE_FACTOR * RESIZE_FACTOR;
+    }
+
+    /** Whether their tasks have room for them, by the measure that sizes partitions. */
+    boolean fitTheirTasks(Rows rows) {
+        return sizing.partitions(0, graph.bytes(rows)) <= rows.tasks();
+    }
+
     /** Always an exchange, even from one task to one. Without keys it has one partition. */
     Rows hash(Rows rows, List<Column> keys, int partitions) {
         return keys.isEmpty() || partitions == 1
@@ -83,8 +93,11 @@ final class Exchanges {
         return broadcastAsIs(senders == rows.tasks() ? rows : hash(rows, rows.columns(), senders));
     }
 
+    /** Each sender makes a block that every worker has to pass on. Where that takes longer than a stage, one task joins them. */
     Rows broadcastAsIs(Rows rows) {
-        return move(rows, new Edge.Routing.Broadcast(), 1);
+        boolean joins = Edge.Routing.Broadcast.sharesOneTree(graph.bytes(rows), rows.tasks())
+                && Costs.smallBlocksSeconds(rows.tasks(), cluster) > Costs.COLLECTING_STAGE_SECONDS;
+        return move(joins ? gather(rows) : rows, new Edge.Routing.Broadcast(), 1);
     }
 
     /** From the senders' start until every reader's worker has the rows. */

@@ -27,6 +27,9 @@ final class Graph {
     /** The stages of these nodes give a value that is agreed in a round. */
     record Agreed(String name, List<Node> nodes, boolean choice) {}
 
+    /** The nodes that hold the rows of an operator of the pipeline. */
+    record Result(Rel operator, Rows rows) {}
+
     private record Leading(Rows rows, int count) {}
 
     private final List<Node> nodes = new ArrayList<>();
@@ -34,6 +37,7 @@ final class Graph {
     private final IdentityHashMap<Rel, Node> byHandle = new IdentityHashMap<>();
     private final Map<Node, Stage.Sink> sinks = new LinkedHashMap<>();
     private final Map<Node, List<List<Split>>> splits = new HashMap<>();
+    private final Map<Node, Result> results = new HashMap<>();
     private final List<Agreed> agreed = new ArrayList<>();
     private final Map<Column, Double> widths = new HashMap<>();
     private final Rel noRows = new Rel.Values(List.of(), List.of());
@@ -207,6 +211,20 @@ final class Graph {
     void measure(Rel operator) {
         operator.columns()
                 .forEach(column -> widths.computeIfAbsent(column, _ -> estimator.rowBytes(operator, List.of(column))));
+    }
+
+    void noteResult(Rel operator, Rows rows) {
+        var result = new Result(operator, rows);
+        double doubt = estimator.mostRows(operator) / estimator.rows(operator);
+        for (Node part : rows.parts()) {
+            if (results.putIfAbsent(part, result) == null && operator instanceof Rel.Join) {
+                part.doubt(part.rows() * doubt);
+            }
+        }
+    }
+
+    Optional<Result> resultOf(Node node) {
+        return Optional.ofNullable(results.get(node));
     }
 
     void setWidth(Column column, double bytes) {

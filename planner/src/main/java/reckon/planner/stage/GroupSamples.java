@@ -65,6 +65,6 @@ final class GroupSamples {
         double fraction = Math.min(1, KEYS_A_RANGE * ranges / rows.count());
         Rows sample = graph.map(
                 graph.repeat(above, offer.results().apply(fraction), fraction), all -> Rel.Project.keep(all, columns));
-        return Optional.of(sample).filter(_ -> smallValues.isDerivedAt(sample, first));
+        return Optional.of(sample).filter(_ -> smallValues.isQuickToDeriveAt(sample, first));
     }
 }

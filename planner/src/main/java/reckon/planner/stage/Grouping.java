@@ -17,6 +17,7 @@ final class Grouping {
     private static final double MOST_ROWS_OF_A_KEY = 0.5;
 
     private static final double HOT_ROWS_OF_A_KEY = 2;
+    private static final int MANY_EXCHANGES = 4;
 
     private final Exchanges exchanges;
     private final Estimator estimator;
@@ -31,7 +32,9 @@ final class Grouping {
     }
 
     boolean isGrouped(Rows rows, List<Column> keys) {
-        return rows.tasks() == 1 || (reuses && rows.keepsTogether(keys));
+        return rows.tasks() == 1
+                ? keys.isEmpty() || !exchanges.outgrowsOneTask(rows)
+                : reuses && rows.keepsTogether(keys);
     }
 
     /** An exchange of the rows, which are those of the operator's first input or a summary of them. */
@@ -58,7 +61,8 @@ final class Grouping {
             if (!common.isEmpty()
                     && served(later, common) > served(later, best)
                     && estimator.distinct(input, common) >= partitions * LEAST_KEYS_PER_PARTITION
-                    && estimator.hottestShare(input, common) * partitions <= MOST_ROWS_OF_A_KEY) {
+                    && estimator.hottestShare(input, common) * partitions
+                            <= MOST_ROWS_OF_A_KEY * toleranceFor(served(later, common))) {
                 best = common;
             }
         }
@@ -78,6 +82,11 @@ final class Grouping {
     /** Whether one key is expected to have several partitions' worth of the rows. */
     boolean isHot(Rel rows, List<Column> keys, int partitions) {
         return estimator.hottestShare(rows, keys) * partitions > HOT_ROWS_OF_A_KEY;
+    }
+
+    /** One late task costs less than many more exchanges, as for the sets of a CUBE. */
+    private static long toleranceFor(long served) {
+        return served < MANY_EXCHANGES ? 1 : 2 * served;
     }
 
     private static long served(List<List<Column>> later, List<Column> keys) {

@@ -25,6 +25,8 @@ final class Joins {
     /** How many times the other side's rows a side may have, and still be the one that is held in memory. */
     private static final double MOST_TURNED_BUILD = 4;
 
+    private static final double MANY_MATCHES = 100;
+
     private final Context context;
     private final Graph graph;
     private final Exchanges exchanges;
@@ -41,9 +43,7 @@ final class Joins {
         double rows = context.estimator().rows(join);
         List<Rel.JoinKey> keys = partitionKeys(join);
         boolean canBroadcast = join.kind() != Rel.JoinKind.FULL;
-        Rows left = join.keys().isEmpty() && canBroadcast
-                ? exchanges.spreadFor(unspread, unspread.count() * right.count() / PAIRS_PER_ROW_OF_WORK)
-                : unspread;
+        Rows left = canBroadcast ? spread(join, unspread, right, rows) : unspread;
         int partitions = context.sizing()
                 .partitions(
                         Math.max(
@@ -81,6 +81,19 @@ final class Joins {
         return partitioned(join, partitioning, left, right, rows);
     }
 
+    /** A join that makes far more rows than it reads has few keys or none, so hashing by them would not share its work. */
+    private Rows spread(Rel.Join join, Rows left, Rows right, double rows) {
+        if (join.keys().isEmpty()) {
+            return exchanges.spreadFor(left, left.count() * right.count() / PAIRS_PER_ROW_OF_WORK);
+        }
+        boolean multiplies = rows > MANY_MATCHES * (left.count() + right.count());
+        return multiplies
+                        && context.allows(Rule.BROADCAST_JOINS)
+                        && context.sizing().fitsEveryTask(graph.bytes(right))
+                ? exchanges.spreadFor(left, rows)
+                : left;
+    }
+
     /** The sides of an inner join change places if only its right lies in ranges, and has no fewer rows to speak of. */
     private Optional<RangeJoin> inRanges(Rel.Join join, List<Rel.JoinKey> keys, Rows left, Rows right) {
         if (join.kind() == Rel.JoinKind.FULL
@@ -89,8 +102,7 @@ final class Joins {
             return Optional.empty();
         }
         return RangeJoin.of(context, join, keys, left, right).or(() -> {
-            List<Rel.JoinKey> facing =
-                    Lists.map(keys, key -> new Rel.JoinKey(key.right(), key.left(), key.nullsEqual()));
+            List<Rel.JoinKey> facing = Lists.map(keys, Rel.JoinKey::swapped);
             Rel.Join turned = new Rel.Join(join.kind(), join.right(), join.left(), facing, join.condition(), null);
             return join.kind() == Rel.JoinKind.INNER && left.count() <= MOST_TURNED_BUILD * right.count()
                     ? RangeJoin.of(context, turned, facing, right, left)

@@ -51,7 +51,7 @@ final class LaterKeys {
                                         later)));
             case Rel.Filter _, Rel.Window _, Rel.Unnest _, Rel.Numbering _, Rel.Sieve _ ->
                 operator.inputs().forEach(input -> visit(input, within(later, input.columns())));
-            case Rel.Limit _, Rel.Opaque _, Rel.SieveBits _, Rel.AssignRange _, Rel.Sample _ ->
+            case Rel.Limit _, Rel.Lookup _, Rel.Opaque _, Rel.SieveBits _, Rel.AssignRange _, Rel.Sample _ ->
                 operator.inputs().forEach(input -> visit(input, List.of()));
             case Rel.Scan _, Rel.Values _, Rel.Receive _ -> {}
         }

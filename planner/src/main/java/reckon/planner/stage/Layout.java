@@ -77,7 +77,7 @@ record Layout(
             case Rel.SieveBits _, Rel.Opaque _ -> scattered(origin, tasks);
             case Rel.Join _, Rel.Filter _, Rel.Window _, Rel.Dedup _, Rel.Limit _, Rel.Unnest _, Rel.Numbering _ ->
                 this;
-            case Rel.Sieve _, Rel.AssignRange _, Rel.Sample _ -> this;
+            case Rel.Sieve _, Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> this;
             case Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _ -> this;
         };
     }

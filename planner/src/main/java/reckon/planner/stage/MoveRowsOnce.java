@@ -23,8 +23,8 @@ import reckon.planner.stage.Ranges.CutKeys;
  * The cuts go on into the window's order, so a hot key is spread. They steer only the balance: any give the right rows.
  */
 final class MoveRowsOnce {
-    /** Rows that move early also save the edges on which they would wait in place. */
-    private static final double WORTH_OF_MOVING_EARLY = 1.25;
+    /** Rows that move early also save a sample of themselves, and two edges on which they would wait in place. */
+    private static final double WORTH_OF_MOVING_EARLY = 1.5;
 
     /** Of a range's share, what the rows that no cut can part may hold. */
     private static final double MOST_ROWS_OF_PEERS = 0.5;
@@ -112,9 +112,7 @@ final class MoveRowsOnce {
 
     private Rows move(Rows rows, List<Column> keys, List<SortKey> order, Rows cuts, int ranges) {
         Column range = graph.column("range", Type.INTEGER);
-        Rel all = context.smallValues().at(cuts, rows).handle();
-        Rows routed =
-                graph.inOrderTo("route", () -> graph.map(rows, part -> new Rel.AssignRange(part, order, all, range)));
+        Rows routed = Cuts.assign(context, rows, order, cuts, range);
         List<Ranges.Sorted> tail = Lists.map(order.subList(keys.size(), order.size()), Ranges.Sorted::of);
         return Rows.of(graph.exchangeByRange(routed, range, ranges, keys, new Ranges(cuts, CutKeys.SPLIT, tail)));
     }

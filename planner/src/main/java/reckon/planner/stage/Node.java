@@ -30,7 +30,7 @@ final class Node {
     private final List<Node> inputs;
     private final Layout layout;
     private final double rows;
-    private final double unfilteredRows;
+    private double unfilteredRows;
     private final Rel handle;
 
     private final boolean derived;
@@ -118,7 +118,12 @@ final class Node {
         return rows;
     }
 
-    /** The estimate if no filter or join had dropped a row. */
+    /** Before any node reads it: there may be this many rows, even if nothing was dropped on the way. */
+    void doubt(double mostRows) {
+        unfilteredRows = Math.max(unfilteredRows, mostRows);
+    }
+
+    /** The estimate if no filter or join had dropped a row, or the most that is plausible if that is more. */
     double unfilteredRows() {
         return unfilteredRows;
     }

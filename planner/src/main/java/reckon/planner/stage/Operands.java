@@ -45,6 +45,7 @@ final class Operands {
             case Rel.Dedup r -> refs(Lists.join(r.keys(), SortKey.columnsOf(r.orderBy()), r.ties()));
             case Rel.Limit r -> refs(Lists.join(SortKey.columnsOf(r.orderBy()), r.ties()));
             case Rel.Numbering r -> refs(List.of(r.series(), r.ordinal()));
+            case Rel.Lookup r -> refs(r.leftKeys());
             case Rel.SieveBits r -> refs(r.keys());
             case Rel.Sieve r -> refs(Lists.join(r.keys(), r.bits().columns()));
             case Rel.AssignRange r ->

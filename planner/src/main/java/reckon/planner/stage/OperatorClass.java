@@ -18,7 +18,7 @@ public enum OperatorClass {
         }
         return switch (operator) {
             case Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _ -> FREE;
-            case Rel.Filter _, Rel.Project _, Rel.Union _, Rel.Unnest _, Rel.Sample _ -> FREE;
+            case Rel.Filter _, Rel.Project _, Rel.Union _, Rel.Unnest _, Rel.Lookup _, Rel.Sample _ -> FREE;
             case Rel.Join join -> join.kind() == Rel.JoinKind.INNER ? FREE : SEALED;
             case Rel.Aggregate aggregate -> aggregate.keys().isEmpty() ? AGREED : SEALED;
             case Rel.Window window -> window.keys().isEmpty() ? AGREED : SEALED;

@@ -47,7 +47,13 @@ final class OperatorText {
             case Rel.Numbering _ -> "next_number";
             case Rel.Opaque _ -> "query";
             case Rel.SieveBits bits -> "summarise keys" + listed(" ", bits.keys());
-            case Rel.Sieve sieve -> "sieve" + listed(" by ", sieve.keys());
+            case Rel.Sieve sieve ->
+                "sieve" + listed(" by ", sieve.keys())
+                        + sieve.shape()
+                                .spared(sieve.keys())
+                                .map(spared -> ", unless " + ExprText.of(spared))
+                                .orElse("");
+            case Rel.Lookup lookup -> "look up the claims" + listed(" of ", lookup.leftKeys());
             case Rel.Receive _ -> "receive";
             case Rel.AssignRange _ -> "assign ranges";
             case Rel.Sample _ -> "sample";
@@ -65,6 +71,7 @@ final class OperatorText {
                     case Rel.Dedup _ -> "dedup";
                     case Rel.Limit _ -> "limit";
                     case Rel.Numbering _ -> "number";
+                    case Rel.Lookup _ -> "look up";
                     case Rel.Opaque _ -> "run";
                     case Rel.SieveBits _ -> "summarise keys of";
                     case Rel.Values _, Rel.Read _, Rel.Filter _, Rel.Project _, Rel.Union _, Rel.Unnest _ -> null;

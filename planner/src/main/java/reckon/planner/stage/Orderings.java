@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
+import reckon.plan.TopRanks;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.planner.Rule;
@@ -18,6 +19,9 @@ final class Orderings {
      */
     static final int MOST_HASHED_WINDOW_PARTITIONS = 3;
 
+    private static final double MOST_SHARES_OF_A_HASHED_KEY = 0.25;
+
+    private static final double LEAST_ROWS_FOR_EACH_KEPT = 4;
     private static final String SMALL = "its input is small";
 
     private final Context context;
@@ -50,6 +54,25 @@ final class Orderings {
         return early ? placed.preceded("in part where the rows are") : placed;
     }
 
+    /** The window's input, of which each task keeps its own first ranks, where that leaves far fewer rows to send. */
+    Rows firstRanks(TopRanks top, Rows input) {
+        Rel.Window window = top.window();
+        if (!context.options().enabled(Rule.COMBINE_EARLY) || context.grouping().isGrouped(input, window.keys())) {
+            return input;
+        }
+        double kept =
+                context.estimator().distinct(window.input(), window.keys()) * (double) top.count() * input.tasks();
+        if (kept * LEAST_ROWS_FOR_EACH_KEPT > input.count()) {
+            return input;
+        }
+        WindowCall rank =
+                WindowCall.of(graph.column("rank", Type.BIGINT), top.call().function());
+        Rows ranked = graph.map(
+                input, rows -> new Rel.Window(rows, window.keys(), window.orderBy(), window.ties(), List.of(rank)));
+        Expr isFirst = Build.atMost(rank.result().ref(), Expr.bigint(top.count()));
+        return graph.map(ranked, kept, rows -> Rel.Project.keep(new Rel.Filter(rows, isFirst), input.columns()));
+    }
+
     /** @param numbers whether a series is drawn from its result */
     Placed window(Rel.Window window, Rows input, boolean numbers) {
         int partitions = exchanges.partitions(input);
@@ -62,7 +85,9 @@ final class Orderings {
                 && context.options().enabled(Rule.REUSE_PARTITIONING)
                 && WindowInRanges.suits(context, window, input);
         Optional<WindowFormulas> formulas =
-                stays || (small && !followsRanges) ? Optional.empty() : WindowFormulas.of(window, graph);
+                stays || (!followsRanges && (small || (!numbers && isEven(window, partitions))))
+                        ? Optional.empty()
+                        : WindowFormulas.of(window, graph);
         if (formulas.isPresent() && followsRanges) {
             return new Placed(
                     WindowInRanges.place(context, window, formulas.get(), input, itemName(numbers)),
@@ -89,6 +114,17 @@ final class Orderings {
             agreeOnResult(window, result, numbers);
         }
         return Placed.after(input, grouped, result, small ? SMALL : "its functions or frames need all rows at once");
+    }
+
+    /**
+     * Ranges cost a sample of the rows and one or two more passes over them. If the input's sample is wrong about a key,
+     * the run sees one partition grow to three times its share, and plans again.
+     */
+    private boolean isEven(Rel.Window window, int partitions) {
+        return context.options().enabled(Rule.REVISE_PLANS)
+                && !context.hasBarriers()
+                && context.estimator()
+                        .showsNoKeyAbove(window.input(), window.keys(), MOST_SHARES_OF_A_HASHED_KEY / partitions);
     }
 
     private boolean isLopsided(Rel.Window window, int partitions) {

@@ -19,13 +19,18 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
+import reckon.plan.TopRanks;
 import reckon.plan.Type;
-import reckon.planner.Planned;
+import reckon.plan.index.Claims;
+import reckon.planner.Rule;
 import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
 
 /** Walks a pipeline once, and decides where each operator runs. */
 final class Placement {
+    /** An operator that explain shows. */
+    record Listed(String step, Rel operator, Placed placed) {}
+
     private final Pipeline pipeline;
     private final StepNames names;
     private final Context context;
@@ -34,12 +39,15 @@ final class Placement {
     private final Estimator estimator;
     private final Orderings orderings;
     private final MoveRowsOnce moves;
+    private final SkippedBranches branches;
     private final Map<String, Rows> steps = new HashMap<>();
     private final Map<String, MoveRowsOnce.Moved> moved = new HashMap<>();
     private final Set<Rel> numberedWindows = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final List<Planned.Operator> operators = new ArrayList<>();
+    private final IdentityHashMap<Rel, TopRanks> topRanks = new IdentityHashMap<>();
+    private final List<Listed> operators = new ArrayList<>();
 
-    Placement(Pipeline pipeline, StepNames names, Context context) {
+    Placement(Pipeline pipeline, StepNames names, Context context, SkippedBranches branches) {
+        this.branches = branches;
         this.names = names;
         this.pipeline = pipeline;
         this.context = context;
@@ -51,15 +59,21 @@ final class Placement {
     }
 
     /** Fills the graph, and returns what became of each operator. */
-    List<Planned.Operator> run() {
+    List<Listed> run() {
         for (Pipeline.Step step : neededSteps()) {
             Rows rows = place(step.name(), step.body());
             graph.enter(step.name());
+            boolean isSorted = step.role() == Pipeline.Role.OUTPUT && Claims.isSortedTable(step.name());
+            if (isSorted) {
+                rows = new ClaimRanges(context).of(rows, step.body().columns());
+            }
             steps.put(step.name(), new SelfJoins(pipeline, context).prepare(step, rows));
             moves.move(step, rows).ifPresent(inRanges -> moved.put(step.name(), inRanges));
             List<Column> columns = step.body().columns();
             switch (step.role()) {
-                case OUTPUT -> graph.sink(exchanges.forWriting(rows), columns, new Stage.Sink.Write(step.name()));
+                case OUTPUT ->
+                    graph.sink(
+                            isSorted ? rows : exchanges.forWriting(rows), columns, new Stage.Sink.Write(step.name()));
                 case CHECK -> graph.sink(rows, columns, new Stage.Sink.Discard());
                 case VIEW -> {}
             }
@@ -88,10 +102,14 @@ final class Placement {
         if (operator instanceof Rel.Numbering numbering) {
             windowUnder(numbering).ifPresent(numberedWindows::add);
         }
+        if (operator instanceof Rel.Filter filter) {
+            TopRanks.of(filter).ifPresent(top -> topRanks.put(top.window(), top));
+        }
         List<Rows> inputs = Lists.map(operator.inputs(), input -> place(step, input));
         graph.enter(step);
         graph.measure(operator);
         Placed placed = placeOver(operator, inputs);
+        graph.noteResult(operator, placed.rows());
         boolean choice = Operands.makesChoice(operator);
         if (choice) {
             graph.agree("choose", placed.rows(), true);
@@ -99,13 +117,7 @@ final class Placement {
                     exchanges.forward(placed.rows()), "a choice: stored and agreed before anything reads it");
         }
         if (choice || !(operator instanceof Rel.Project || operator instanceof Rel.Read)) {
-            operators.add(new Planned.Operator(
-                    step,
-                    OperatorText.of(operator, pipeline.sources()),
-                    OperatorClass.of(operator),
-                    (long) estimator.rows(operator),
-                    placed.rows().tasks(),
-                    placed.how()));
+            operators.add(new Listed(step, operator, placed));
         }
         return placed.rows();
     }
@@ -115,14 +127,17 @@ final class Placement {
             case Rel.Scan scan -> Placed.inPlace(withAColumn(scan(scan)));
             case Rel.Values _ -> Placed.inPlace(withAColumn(Rows.of(graph.add(operator, estimator.rows(operator)))));
             case Rel.Read read -> Placed.inPlace(read(read));
-            case Rel.Filter _, Rel.Project _, Rel.Unnest _ -> inPlace(operator, inputs.getFirst());
+            case Rel.Filter filter -> inPlace(filter, branches.narrow(inputs.getFirst(), filter.predicate()));
+            case Rel.Project _ -> inPlace(operator, inputs.getFirst());
+            case Rel.Unnest unnest -> unnest(unnest, inputs.getFirst());
             case Rel.Union union -> Placed.inPlace(moves.follow(union, union(union, inputs)));
             case Rel.Join join -> new Joins(context).place(join, inputs.get(0), inputs.get(1));
             case Rel.Aggregate aggregate -> aggregate(aggregate, inputs.getFirst());
             case Rel.Dedup dedup -> orderings.dedup(dedup, inputs.getFirst());
-            case Rel.Window window -> orderings.window(window, inputs.getFirst(), numberedWindows.contains(window));
+            case Rel.Window window -> window(window, inputs.getFirst());
             case Rel.Limit limit -> orderings.limit(limit, inputs.getFirst());
             case Rel.Numbering numbering -> numbering(numbering, inputs.getFirst());
+            case Rel.Lookup lookup -> new ClaimRanges(context).lookup(lookup, inputs.getFirst());
             case Rel.Opaque opaque -> opaque(opaque, inputs);
             case Rel.SieveBits bits -> sieveBits(bits, inputs.getFirst());
             case Rel.Sieve sieve -> sieve(sieve, inputs.get(0), inputs.get(1));
@@ -131,8 +146,30 @@ final class Placement {
         };
     }
 
+    private Placed window(Rel.Window window, Rows input) {
+        TopRanks top = topRanks.get(window);
+        Rows sent = top == null ? input : orderings.firstRanks(top, input);
+        Placed placed = orderings.window(window, sent, numberedWindows.contains(window));
+        return sent.equals(input) ? placed : placed.preceded("in part where the rows are");
+    }
+
     private Placed inPlace(Rel operator, Rows input) {
         return Placed.inPlace(graph.map(input, estimator.rows(operator), rows -> operator.mapInputs(_ -> rows)));
+    }
+
+    /** The rows are spread before their lists are made, which can be as large as the result. */
+    private Placed unnest(Rel.Unnest unnest, Rows input) {
+        double work = estimator.rows(unnest);
+        if (input.parts().size() == 1
+                && unnest.input() instanceof Rel.Project
+                && input.only().isRowByRow()) {
+            Rows before = new Rows(input.only().inputs());
+            Rows spread = exchanges.spreadFor(before, work);
+            if (!spread.equals(before)) {
+                return inPlace(unnest, graph.repeat(List.of(input.only()), spread, 1));
+            }
+        }
+        return inPlace(unnest, exchanges.spreadFor(input, work));
     }
 
     private Rows read(Rel.Read read) {
@@ -164,7 +201,10 @@ final class Placement {
         Source source = pipeline.sources().get(scan.source());
         SplitBundler bundler = new SplitBundler(source, Costs.scanSeconds(source, scan.columns()));
         double rows = estimator.rows(scan);
-        return Rows.of(graph.scan(scan, bundler.bundle(context.sizing().scanTasks(rows, bundler.seconds())), rows));
+        return Rows.of(graph.scan(
+                scan,
+                SplitBundler.scattered(bundler.bundle(context.sizing().scanTasks(rows, bundler.seconds()))),
+                rows));
     }
 
     /** Branches that lie on the same tasks are united there. So are those in single tasks, if one task can take all. */
@@ -231,7 +271,15 @@ final class Placement {
 
     /** The summaries are broadcast as they are, so there must be tasks enough to send them. */
     private Placed sieveBits(Rel.SieveBits bits, Rows input) {
-        Rows keys = graph.map(input, rows -> Rel.Project.keep(rows, Lists.distinct(bits.keys())));
+        Rows all = graph.map(
+                input,
+                estimator.rows(bits.shape().tested(bits.input(), bits.keys())),
+                rows -> Rel.Project.keep(bits.shape().tested(rows, bits.keys()), Lists.distinct(bits.keys())));
+        double combined = Context.rowsAfterCombining(all, estimator.distinct(bits.input(), bits.keys()));
+        // Few keys would also fill few partitions.
+        Rows keys = context.allows(Rule.COMBINE_EARLY) && combined * 10 <= all.count()
+                ? graph.map(all, combined, rows -> new Rel.Aggregate(rows, rows.columns(), List.of()))
+                : all;
         double bytes = estimator.bytes(bits);
         int partitions = exchanges.bestSenders(
                 bytes,
@@ -245,10 +293,13 @@ final class Placement {
     }
 
     private Placed sieve(Rel.Sieve sieve, Rows input, Rows bits) {
-        graph.setWidth(bits.columns().getFirst(), estimator.bytes(sieve.bits()) / bits.count());
-        Rel all = exchanges.broadcastAsIs(bits).handle();
+        boolean isListed = sieve.shape().listsKeys();
+        if (!isListed) {
+            graph.setWidth(bits.columns().getFirst(), estimator.bytes(sieve.bits()) / bits.count());
+        }
+        Rel all = (isListed ? exchanges.broadcast(bits, input.tasks()) : exchanges.broadcastAsIs(bits)).handle();
         return new Placed(
-                graph.map(input, estimator.rows(sieve), rows -> new Rel.Sieve(rows, sieve.keys(), all)),
-                "the summary of the keys is sent to every worker");
+                graph.map(input, estimator.rows(sieve), rows -> new Rel.Sieve(rows, sieve.keys(), all, sieve.shape())),
+                (isListed ? "the keys are" : "the summary of the keys is") + " sent to every worker");
     }
 }

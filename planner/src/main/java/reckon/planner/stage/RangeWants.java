@@ -88,8 +88,14 @@ final class RangeWants {
             }
             case Rel.Aggregate aggregate -> visit(aggregate.input(), only(aggregate, aggregate.keys(), List.of()));
             case Rel.Window window -> visit(window.input(), only(window, window.keys(), window.orderBy()));
-            case Rel.Dedup _, Rel.Limit _, Rel.Unnest _, Rel.Numbering _, Rel.Opaque _, Rel.Sieve _, Rel.SieveBits _ ->
-                operator.inputs().forEach(input -> visit(input, List.of()));
+            case Rel.Lookup _,
+                    Rel.Dedup _,
+                    Rel.Limit _,
+                    Rel.Unnest _,
+                    Rel.Numbering _,
+                    Rel.Opaque _,
+                    Rel.Sieve _,
+                    Rel.SieveBits _ -> operator.inputs().forEach(input -> visit(input, List.of()));
             case Rel.Scan _, Rel.Values _, Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
     }

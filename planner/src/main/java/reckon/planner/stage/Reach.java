@@ -18,8 +18,6 @@ sealed interface Reach {
     /** Every task that has rows of a key may send this many to each range of that key. */
     long MOST_ROWS = 1000;
 
-    boolean back();
-
     record ByRows(boolean back, long rows) implements Reach {}
 
     record ByValue(boolean back, Expr offset) implements Reach {

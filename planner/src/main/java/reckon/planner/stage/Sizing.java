@@ -1,6 +1,8 @@
 package reckon.planner.stage;
 
+import reckon.plan.Edge;
 import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
 
 /** How many tasks some work deserves. */
 final class Sizing {
@@ -12,16 +14,26 @@ final class Sizing {
     /** Narrow columns are quick to read, but their rows are then joined or sent, and the whole run waits for that. */
     private static final double MOST_ROWS_WHILE_SLOTS_IDLE = 350_000;
 
+    /** So many cost the leader and their readers next to nothing, however small they are. */
+    private static final int FEW_TASKS = 8;
+
     private static final int SCAN_TASKS_PER_SLOT = 10;
+    /** Each makes a block for every partition. Beyond so many, a slot gets only the few that even out the machines. */
+    private static final int MANY_SCAN_TASKS = 12_000;
+
+    private static final int SCAN_TASKS_PER_SLOT_OF_MANY = 3;
 
     /** Several, so that the partitions of a lost worker are redone side by side and a slow worker can shed some. */
     private static final int PARTITIONS_PER_SLOT = 3;
 
-    /** An exchange has producers times partitions blocks, so on a large cluster more partitions cost more than they save. */
-    private static final int PARTITIONS_PER_SLOT_OF_MANY = 2;
-
-    private static final int MANY_SLOTS = 100;
-
+    /** What all the stages on a partition do for each of its rows. */
+    private static final double ROW_SECONDS = 1e-6;
+    /** What a partition adds to a run: a block from each task of every worker, and the leader's messages for its tasks. */
+    private static final double PARTITION_SECONDS = 0.5e-3;
+    /** What the slowest worker adds to a stage of one wave. With n waves it adds an n-th of that. */
+    private static final double TAIL_SECONDS = 0.3;
+    /** In a single wave, the task of a lost worker would double the stage's time unless some slots are free. */
+    private static final int SLOTS_FOR_EACH_FREE_ONE = 64;
     /** A task holds its input and what it makes of it, in vectors that are wider than pages, and hashing is uneven. */
     private static final double MEMORY_PER_PARTITION_BYTE = 10;
 
@@ -46,15 +58,25 @@ final class Sizing {
         if (options.rowsPerTask() > 0) {
             return forced(rows);
         }
-        int perSlot = slots < MANY_SLOTS ? PARTITIONS_PER_SLOT : PARTITIONS_PER_SLOT_OF_MANY;
-        int forSpeed = wholeWaves(Math.min(rows / LEAST_ROWS_PER_TASK, (double) slots * perSlot));
+        double worthTheirCost = Math.sqrt(rows * ROW_SECONDS / PARTITION_SECONDS);
+        int forSpeed = Math.min(wholeWaves(Math.min(rows / LEAST_ROWS_PER_TASK, worthTheirCost)), mostForSpeed());
         double forMemory = Math.ceil(
                 bytes * MEMORY_PER_PARTITION_BYTE / (double) options.cluster().memoryBytesPerSlot());
         if (forMemory <= forSpeed) {
             return forSpeed;
         }
-        double wanted = forMemory < slots ? forMemory : Math.ceil(forMemory / slots) * slots;
+        double wanted = Math.ceil(forMemory / wave(forMemory)) * wave(forMemory);
         return (int) Math.min(wanted, Math.max(forSpeed, mostPartitions()));
+    }
+
+    /** As many waves as take more off the tail than their partitions cost. */
+    private int mostForSpeed() {
+        int waves = PARTITIONS_PER_SLOT;
+        int least = options.without().contains(Rule.USE_ONE_WAVE) ? 2 : 1;
+        while (waves > least && TAIL_SECONDS / (waves * (waves - 1)) <= slots * PARTITION_SECONDS) {
+            waves--;
+        }
+        return waves > 1 ? waves * slots : slots - slots / SLOTS_FOR_EACH_FREE_ONE;
     }
 
     /**
@@ -82,8 +104,23 @@ final class Sizing {
         return options.rowsPerTask() > 0
                 ? forced(rows)
                 : wholeWaves(Math.max(
-                        Math.min(rows / MOST_ROWS_WHILE_SLOTS_IDLE, slots),
-                        Math.min(seconds / LEAST_SCAN_TASK_SECONDS, (double) slots * SCAN_TASKS_PER_SLOT)));
+                        Math.min(
+                                Math.max(
+                                        rows / MOST_ROWS_WHILE_SLOTS_IDLE,
+                                        Math.min(rows / LEAST_ROWS_PER_TASK, FEW_TASKS)),
+                                slots),
+                        Math.min(seconds / LEAST_SCAN_TASK_SECONDS, (double) slots * scanTasksPerSlot())));
+    }
+
+    private int scanTasksPerSlot() {
+        return Math.clamp(MANY_SCAN_TASKS / slots, SCAN_TASKS_PER_SLOT_OF_MANY, SCAN_TASKS_PER_SLOT);
+    }
+
+    /** What a task needs for its part of an edge. */
+    static double memoryOf(Edge edge) {
+        return edge.routing() instanceof Edge.Routing.Broadcast
+                ? (double) edge.bytes() * MEMORY_PER_BROADCAST_BYTE
+                : (double) edge.bytes() * MEMORY_PER_PARTITION_BYTE / edge.partitions();
     }
 
     boolean fitsEveryTask(double bytes) {
@@ -93,7 +130,14 @@ final class Sizing {
     /** Nine tasks on eight slots take as long as sixteen. */
     private int wholeWaves(double tasks) {
         int whole = Math.max(1, (int) tasks);
-        return whole < slots ? whole : whole - whole % slots;
+        return whole - whole % wave(whole);
+    }
+
+    /** The workers of one machine may share its cores, so too few tasks for all slots are still dealt evenly to the machines. */
+    private int wave(double tasks) {
+        PlanOptions.Cluster cluster = options.cluster();
+        boolean sharesMachines = cluster.workers() > cluster.machines();
+        return tasks >= slots ? slots : sharesMachines && tasks >= cluster.machines() ? cluster.machines() : 1;
     }
 
     private int forced(double rows) {

@@ -28,6 +28,12 @@ import reckon.planner.estimate.Costs;
  * not for an operator that draws numbers, makes a choice or asks for its task's index.
  */
 final class SmallValues {
+    /**
+     * @param readerSeconds what each reader spends on it
+     * @param treeSeconds until its inputs have reached the last worker
+     */
+    private record Price(double readerSeconds, double treeSeconds) {}
+
     private final Graph graph;
     private final Exchanges exchanges;
     private final PlanOptions options;
@@ -57,12 +63,18 @@ final class SmallValues {
 
     /** A value that a round agrees keeps its stage, since the round names that. */
     boolean isDerivedAt(Rows value, Rows readers) {
+        return isQuickToDeriveAt(value, readers)
+                && priceOf(value.only()).treeSeconds() <= Costs.COLLECTING_STAGE_SECONDS;
+    }
+
+    /** On a large cluster such a value still gets a stage, since its inputs would take longer to reach everybody. */
+    boolean isQuickToDeriveAt(Rows value, Rows readers) {
         return options.enabled(Rule.DERIVE_SMALL_VALUES)
                 && options.enabled(Rule.SKIP_DETERMINED_ROUNDS)
                 && value.tasks() == 1
                 && readers.parts().stream().anyMatch(reader -> reader.waits() <= value.waits())
                 && canDerive(value.only())
-                && secondsToDerive(value.only()) <= Costs.waitSeconds(options.cluster());
+                && priceOf(value.only()).readerSeconds() <= Costs.waitSeconds(options.cluster());
     }
 
     private boolean canDerive(Node node) {
@@ -84,13 +96,13 @@ final class SmallValues {
             case Rel.Filter _, Rel.Project _, Rel.Join _, Rel.Aggregate _, Rel.Window _, Rel.Dedup _ -> true;
             case Rel.Union _, Rel.Limit _, Rel.AssignRange _ -> true;
             case Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _, Rel.Numbering _, Rel.Opaque _ -> false;
-            case Rel.Unnest _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
+            case Rel.Unnest _, Rel.Lookup _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
         };
         return itself && Operands.of(operator).allMatch(Expr::isSameInEveryTask);
     }
 
     /** A node that is read twice is computed twice, so a value with many of those is not worth deriving. */
-    private double secondsToDerive(Node value) {
+    private Price priceOf(Node value) {
         Set<Node> collections = new LinkedHashSet<>();
         List<Node> open = new ArrayList<>(List.of(value));
         double seconds = 0;
@@ -109,7 +121,14 @@ final class SmallValues {
         double bytes = collections.stream()
                 .mapToDouble(node -> graph.bytes(Rows.of(node)))
                 .sum();
-        return seconds + 2 * bytes * Costs.PACKED_SHARE / Costs.workerBytesPerSecond(options.cluster());
+        int blocks = collections.stream()
+                .mapToInt(node -> new Rows(node.inputs()).tasks())
+                .sum();
+        PlanOptions.Cluster cluster = options.cluster();
+        return new Price(
+                seconds + 2 * bytes * Costs.PACKED_SHARE / Costs.workerBytesPerSecond(cluster),
+                Costs.broadcastSeconds(bytes, 1, cluster.workers(), cluster)
+                        + Costs.smallBlocksSeconds(blocks, cluster));
     }
 
     private Node derive(Node node) {

@@ -1,6 +1,7 @@
 package reckon.planner.stage;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,5 +97,14 @@ final class SplitBundler {
 
     private double seconds(Source.PinnedFile file) {
         return Costs.FILE_OPEN_SECONDS + (double) file.bytes() * secondsPerByte;
+    }
+
+    /** Tasks start in their order. In this one the first few lie all over the input, so that their counts speak for all. */
+    static <T> List<T> scattered(List<T> tasks) {
+        return IntStream.range(0, tasks.size())
+                .boxed()
+                .sorted(Comparator.comparing(Integer::reverse, Integer::compareUnsigned))
+                .map(tasks::get)
+                .toList();
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import reckon.plan.Edge;
 import reckon.plan.Rel;
@@ -27,8 +28,10 @@ final class StageSummary {
     private final Graph graph;
     private final List<Source> sources;
     private final PlanOptions.Cluster cluster;
+    private final ToDoubleFunction<Node> rows;
 
-    StageSummary(Graph graph, List<Source> sources, PlanOptions.Cluster cluster) {
+    StageSummary(Graph graph, List<Source> sources, PlanOptions.Cluster cluster, ToDoubleFunction<Node> rows) {
+        this.rows = rows;
         this.graph = graph;
         this.sources = sources;
         this.cluster = cluster;
@@ -105,15 +108,20 @@ final class StageSummary {
                     * (Costs.scanSeconds(source, scan.columns())
                             + source.files().size() * Costs.FILE_OPEN_SECONDS);
         }
-        double seconds = node.inputs().isEmpty() ? 0 : node.inputs().getFirst().rows() * Costs.rowSeconds(operator);
-        if (operator instanceof Rel.Join) {
+        double seconds =
+                node.inputs().isEmpty() ? 0 : rows.applyAsDouble(node.inputs().getFirst()) * Costs.rowSeconds(operator);
+        if (operator instanceof Rel.Join join) {
             Node right = node.inputs().getLast();
-            seconds += right.rows()
+            if (right.isEverywhere()) {
+                seconds -= Costs.sparedProbeSeconds(
+                        join, rows.applyAsDouble(node.inputs().getFirst()), rows.applyAsDouble(node));
+            }
+            seconds += rows.applyAsDouble(right)
                     * Costs.BUILD_ROW_SECONDS
                     * (right.isEverywhere() ? Math.min(node.tasks(), cluster.slots()) : 1);
         }
         if (graph.sinkOf(node).orElse(null) instanceof Stage.Sink.Write) {
-            seconds += node.rows() * Costs.WRITE_ROW_SECONDS + node.tasks() * Costs.FILE_WRITE_SECONDS;
+            seconds += rows.applyAsDouble(node) * Costs.WRITE_ROW_SECONDS + node.tasks() * Costs.FILE_WRITE_SECONDS;
         }
         return seconds;
     }

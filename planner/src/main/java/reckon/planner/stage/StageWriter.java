@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -27,11 +28,17 @@ final class StageWriter {
     /** Workers recurse over a step, and DuckDB over its SQL. */
     private static final int DEEPEST_STEP = 50;
 
+    /** @param widening how many times their estimated width the rows of a node have */
+    record Sizes(ToDoubleFunction<Node> rows, ToDoubleFunction<Node> widening) {
+        static final Sizes PLANNED = new Sizes(Node::rows, _ -> 1);
+    }
+
     private record Link(Node sender, Node receiver) {}
 
     private final Graph graph;
     private final Needs needs;
     private final StageSummary summary;
+    private final Sizes sizes;
     private final Map<Node, Integer> stageOf = new HashMap<>();
     private final Map<Node, String> stepOf = new HashMap<>();
     /** The receiver is an exchange, or the sender itself for rows that wait for a later stage. */
@@ -39,7 +46,8 @@ final class StageWriter {
 
     private final List<Stage> stages = new ArrayList<>();
 
-    StageWriter(Graph graph, Needs needs, StageSummary summary, List<List<Node>> groups) {
+    StageWriter(Graph graph, Needs needs, StageSummary summary, Sizes sizes, List<List<Node>> groups) {
+        this.sizes = sizes;
         this.graph = graph;
         this.needs = needs;
         this.summary = summary;
@@ -58,6 +66,12 @@ final class StageWriter {
     /** All of them streamed, until they are priced. */
     List<Edge> edges() {
         return List.copyOf(links.values());
+    }
+
+    Map<Edge, Node> senders() {
+        Map<Edge, Node> senders = new LinkedHashMap<>();
+        links.forEach((link, edge) -> senders.put(edge, link.sender()));
+        return senders;
     }
 
     int stageOf(Node node) {
@@ -117,7 +131,7 @@ final class StageWriter {
     }
 
     private Stage.Sink send(Link link, List<Column> columns, Edge.Routing routing, int partitions) {
-        double rows = link.sender().rows();
+        double rows = sizes.rows().applyAsDouble(link.sender());
         Edge edge = new Edge(
                 links.size(),
                 stageOf(link.sender()),
@@ -126,7 +140,7 @@ final class StageWriter {
                 partitions,
                 Edge.Mode.STREAM,
                 (long) rows,
-                (long) (rows * graph.rowBytes(columns)));
+                (long) (rows * graph.rowBytes(columns) * sizes.widening().applyAsDouble(link.sender())));
         links.put(link, edge);
         return new Stage.Sink.Send(edge.id());
     }

@@ -45,8 +45,8 @@ final class Timeline {
         }
     }
 
-    double startSeconds(int stage) {
-        return startSeconds[stage];
+    double halfDoneSeconds(int stage) {
+        return (startSeconds[stage] + endSeconds[stage]) / 2;
     }
 
     /** To publication: the longest chain of stages, unless there is more work than the slots can do in that time. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Split;
@@ -17,7 +18,7 @@ import reckon.planner.estimate.Costs;
  * Samples rows for cuts before the rows exist: from pieces throughout the files that they come from. The cuts are then
  * there when the rows are, and nothing waits for them.
  *
- * <p>It follows the columns back to a scan and its own filters. If at least half of those rows get to where the cuts are
+ * <p>It follows the columns back to a scan and its own filters, or the filter that its sieve was made from. If at least half of those rows get to where the cuts are
  * used, no range has more than twice its share, however the others were chosen.
  */
 final class UpstreamSample {
@@ -49,6 +50,7 @@ final class UpstreamSample {
         List<Node> path = new ArrayList<>();
         List<Column> columns = wanted;
         List<Column> atEndOfPath = wanted;
+        List<Node> afterGrouping = List.of();
         for (Node node = last;
                 node.columns().containsAll(columns);
                 node = node.inputs().getFirst()) {
@@ -66,12 +68,35 @@ final class UpstreamSample {
                     columns = Lists.map(columns, sources::get);
                 }
             } else if (passesRowsOn(node)) {
+                afterGrouping = node.work() instanceof Node.Work.Exchange ? afterGrouping : List.copyOf(path);
                 path.clear();
+            } else if (path.isEmpty() && !afterGrouping.isEmpty() && standsFor(afterGrouping.getLast(), node)) {
+                path.add(afterGrouping.getLast());
+                atEndOfPath = columns;
             } else {
                 break;
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether the second is a sieve of the keys that pass the filter, so that the filter keeps much the same rows. */
+    private static boolean standsFor(Node filter, Node sieve) {
+        return filter.work() instanceof Node.Work.Operator(Rel.Filter test)
+                && sieve.work() instanceof Node.Work.Operator(Rel.Sieve _)
+                && sieve.columns().containsAll(test.predicate().reads())
+                && !Raising.canRaise(test.predicate())
+                && sourceOf(sieve).isPresent()
+                && sourceOf(sieve).equals(sourceOf(sieve.inputs().getLast()));
+    }
+
+    private static Optional<Integer> sourceOf(Node node) {
+        if (node.work() instanceof Node.Work.Operator(Rel.Scan scan)) {
+            return Optional.of(scan.source());
+        }
+        return node.inputs().isEmpty()
+                ? Optional.empty()
+                : sourceOf(node.inputs().getFirst());
     }
 
     /** It drops rows of its first input, and at most repeats a few. */

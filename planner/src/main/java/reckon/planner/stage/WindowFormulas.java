@@ -7,14 +7,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
+import reckon.plan.WindowCall.Bound;
+import reckon.planner.SplitCall;
 
 /**
  * How a window's results follow from local results and from what other tasks hold.
@@ -28,10 +32,26 @@ final class WindowFormulas {
     /** A lag or lead, which near the ends of a piece takes its value from {@code across}. */
     record Neighbour(WindowCall across, long distance) {}
 
+    /**
+     * A value of each key's first row in an order.
+     *
+     * @param mark NULL for a key that lies in one piece
+     */
+    record EndRow(List<SortKey> order, Assignment value, Column mark) {}
+
     /** Both ends of each piece go to one task, this many rows of them at most. */
     private static final long FURTHEST_NEIGHBOUR = 1000;
 
     private static final WindowCall.Frame SO_FAR = WindowCall.Frame.rowsUpTo(WindowCall.BoundKind.CURRENT_ROW);
+
+    /** Spelled without an exclusion, for which every worker would have to open a database. */
+    private static final WindowCall.Frame EARLIER = new WindowCall.Frame(
+            WindowCall.Unit.ROWS,
+            SO_FAR.start(),
+            new WindowCall.Bound(WindowCall.BoundKind.PRECEDING, Expr.bigint(1)),
+            WindowCall.Exclusion.NO_OTHERS);
+
+    private static final Set<String> PICK_AN_END = Set.of("first_value", "last_value");
 
     private final Graph graph;
     private final List<WindowCall> local = new ArrayList<>();
@@ -39,6 +59,8 @@ final class WindowFormulas {
     private final List<WindowCall> carriesByRow = new ArrayList<>();
     private final List<WindowCall> carriesByPeer = new ArrayList<>();
     private final List<Neighbour> neighbours = new ArrayList<>();
+    private final List<EndRow> endRows = new ArrayList<>();
+    private final List<SortKey> fullOrder;
     private final List<Assignment> results = new ArrayList<>();
     private final Map<AggregateCall, Column> summarised = new HashMap<>();
     private final Map<WindowCall, Column> computed = new HashMap<>();
@@ -47,15 +69,16 @@ final class WindowFormulas {
     private boolean mindsPeers;
     private boolean summarisesLocalResults;
 
-    private WindowFormulas(Graph graph, boolean everyPieceIsSummarised) {
+    private WindowFormulas(Graph graph, Rel.Window window) {
         this.graph = graph;
-        this.everyPieceIsSummarised = everyPieceIsSummarised;
+        everyPieceIsSummarised = window.keys().isEmpty();
+        fullOrder = Cuts.withoutRepeats(Lists.join(window.orderBy(), SortKey.allAscending(window.ties())));
         anyCount = graph.column("rows", Type.BIGINT);
     }
 
     /** Empty if one of the calls needs all the rows of a key in one task. */
     static Optional<WindowFormulas> of(Rel.Window window, Graph graph) {
-        WindowFormulas formulas = new WindowFormulas(graph, window.keys().isEmpty());
+        WindowFormulas formulas = new WindowFormulas(graph, window);
         for (WindowCall call : window.calls()) {
             Optional<Expr> value = formulas.formula(call);
             if (value.isEmpty()) {
@@ -68,7 +91,13 @@ final class WindowFormulas {
     }
 
     private Optional<Expr> formula(WindowCall call) {
-        if (!call.call().orderBy().isEmpty() || call.ignoreNulls()) {
+        if (!call.call().orderBy().isEmpty()) {
+            return Optional.empty();
+        }
+        if (PICK_AN_END.contains(call.function())) {
+            return end(call);
+        }
+        if (call.ignoreNulls()) {
             return Optional.empty();
         }
         return switch (call.function()) {
@@ -84,7 +113,7 @@ final class WindowFormulas {
     }
 
     private Expr rowNumber() {
-        return Build.infix(position().ref(), "+", Build.orZero(carriedRows(SO_FAR, WindowCall.Exclusion.CURRENT_ROW)));
+        return Build.infix(position().ref(), "+", Build.orZero(carriedRows(EARLIER, WindowCall.Exclusion.NO_OTHERS)));
     }
 
     private Expr rank() {
@@ -140,13 +169,13 @@ final class WindowFormulas {
     }
 
     private Optional<Expr> aggregate(AggregateCall call, WindowCall.Frame frame) {
-        return SplitCall.of(call, graph)
+        return SplitCall.of(call, graph::column)
                 .map(split -> split.finish().apply(Lists.map(split.partials(), partial -> overFrame(partial, frame))));
     }
 
     /** The frame over the pieces is the frame over the rows, without the piece itself, which the local call covers. */
     private Expr overFrame(SplitCall.Partial partial, WindowCall.Frame frame) {
-        AggregateCall merging = partial.merging(summary(partial.call()), graph);
+        AggregateCall merging = partial.merging(summary(partial.call()), graph::column);
         if (everyPieceIsSummarised && isWhole(frame)) {
             return Build.cast(
                     carry(merging, frame, WindowCall.Exclusion.NO_OTHERS),
@@ -154,6 +183,68 @@ final class WindowFormulas {
         }
         Column own = local(new WindowCall(partial.call(), frame, false));
         return partial.plus(own.ref(), carry(merging, frame, WindowCall.Exclusion.CURRENT_ROW));
+    }
+
+    /** A {@code first_value} or {@code last_value}. */
+    private Optional<Expr> end(WindowCall call) {
+        WindowCall.Frame frame = call.frame();
+        boolean first = call.function().equals("first_value");
+        if (!isOpenEnded(frame)) {
+            return Optional.empty();
+        }
+        if (call.ignoreNulls()) {
+            return frame.unit() == WindowCall.Unit.ROWS || isWhole(frame)
+                    ? Optional.of(endOfValues(call, first))
+                    : Optional.empty();
+        }
+        // An order that is turned round still parts 0.0 and -0.0 as before.
+        boolean reachesEnd = first
+                ? frame.start().equals(WHOLE.start())
+                : frame.end().equals(WHOLE.end())
+                        && fullOrder.stream()
+                                .noneMatch(key -> key.column().type().hidesDifferences());
+        if (!reachesEnd) {
+            return Optional.empty();
+        }
+        List<SortKey> order = first
+                ? fullOrder
+                : Lists.map(fullOrder, key -> new SortKey(key.column(), !key.descending(), !key.nullsFirst()));
+        EndRow end = new EndRow(
+                order,
+                new Assignment(
+                        graph.column("end", call.result().type()),
+                        call.call().arguments().getFirst()),
+                graph.column("found", Type.BIGINT));
+        endRows.add(end);
+        return Optional.of(Build.when(
+                new Expr.IsNull(end.mark().ref()),
+                local(new WindowCall(call.call(), WHOLE, false)).ref(),
+                end.value().column().ref()));
+    }
+
+    /** With IGNORE NULLS. Each piece before or after the row's own stands for itself with the same call over all of its rows. */
+    private Expr endOfValues(WindowCall call, boolean first) {
+        WindowCall.Frame frame = call.frame();
+        summarisesLocalResults = true;
+        Column ofPiece = local(new WindowCall(call.call(), WHOLE, true));
+        Column summary = summary(AggregateCall.of(ofPiece, "min", ofPiece.ref()));
+        List<Expr> inOrder = new ArrayList<>(List.of(local(call).ref()));
+        if (frame.start().equals(WHOLE.start())) {
+            inOrder.addFirst(
+                    picked(call, summary, WHOLE.start(), new Bound(WindowCall.BoundKind.PRECEDING, Expr.bigint(1))));
+        }
+        if (frame.end().equals(WHOLE.end())) {
+            inOrder.addLast(
+                    picked(call, summary, new Bound(WindowCall.BoundKind.FOLLOWING, Expr.bigint(1)), WHOLE.end()));
+        }
+        return new Expr.Call("coalesce", List.copyOf(first ? inOrder : inOrder.reversed()), summary.type(), false);
+    }
+
+    private Expr picked(WindowCall call, Column summary, Bound start, Bound end) {
+        AggregateCall across = AggregateCall.of(graph.column("carry", summary.type()), call.function(), summary.ref());
+        carriesByRow.add(new WindowCall(
+                across, new WindowCall.Frame(WindowCall.Unit.ROWS, start, end, WindowCall.Exclusion.NO_OTHERS), true));
+        return across.result().ref();
     }
 
     private Optional<Expr> neighbour(WindowCall call) {
@@ -263,6 +354,10 @@ final class WindowFormulas {
         return frame.start().equals(WHOLE.start()) && frame.end().equals(WHOLE.end());
     }
 
+    private static boolean isTotal(WindowCall call) {
+        return isWhole(call.frame()) && !PICK_AN_END.contains(call.function());
+    }
+
     private static boolean isOpenEnded(WindowCall.Frame frame) {
         return frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                 && frame.start().offset() == null
@@ -280,12 +375,12 @@ final class WindowFormulas {
 
     /** The local calls that need the piece in order. They run together, so that they put identical rows in one order. */
     List<WindowCall> local() {
-        return Lists.filter(local, call -> !isWhole(call.frame()));
+        return Lists.filter(local, call -> !isTotal(call));
     }
 
     /** The local calls over the whole piece. Apart from the others, they leave those to the faster ranking operator. */
     List<WindowCall> localTotals() {
-        return Lists.filter(local, call -> isWhole(call.frame()));
+        return Lists.filter(local, WindowFormulas::isTotal);
     }
 
     List<AggregateCall> summaries() {
@@ -304,6 +399,10 @@ final class WindowFormulas {
 
     List<Neighbour> neighbours() {
         return List.copyOf(neighbours);
+    }
+
+    List<EndRow> endRows() {
+        return List.copyOf(endRows);
     }
 
     List<Assignment> results() {

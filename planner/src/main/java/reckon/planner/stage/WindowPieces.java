@@ -48,6 +48,10 @@ record WindowPieces(
             fromOthers.add(graph.inOrderTo("offset", () -> rims(local, rim.get(), pieces)));
             joined = joinBack(joined, fromOthers.getLast(), Lists.join(piece(), List.of(formulas.position())));
         }
+        for (WindowFormulas.EndRow end : formulas.endRows()) {
+            fromOthers.add(graph.inOrderTo("offset", () -> endRows(sent, end, pieces, partials)));
+            joined = joinBack(joined, fromOthers.getLast(), keys());
+        }
         graph.agree(what, fromOthers.getFirst(), false);
         List<Assignment> results = Lists.join(Lists.map(columns, Assignment::keep), formulas.results());
         return graph.map(joined, rows -> new Rel.Project(rows, results));
@@ -85,6 +89,27 @@ record WindowPieces(
         });
     }
 
+    /** One row for each key that is in several pieces. The senders find it, so the receivers read their ranges once. */
+    private Rows endRows(Rows sent, WindowFormulas.EndRow end, double pieces, double partials) {
+        Graph graph = context.graph();
+        List<Column> needed = Lists.distinct(Lists.join(
+                keys(),
+                List.of(range),
+                SortKey.columnsOf(end.order()),
+                List.copyOf(end.value().value().reads())));
+        UnaryOperator<Rel> first = rows -> new Rel.Dedup(
+                Rel.Project.keep(rows, needed),
+                keys(),
+                Lists.join(end.order(), List.of(SortKey.ascending(range))),
+                List.of());
+        List<Assignment> kept = Lists.join(
+                Lists.map(keys(), Assignment::keep), List.of(end.value(), new Assignment(end.mark(), Expr.bigint(1))));
+        return graph.map(
+                context.exchanges().collect(graph.map(shared.apply(sent), partials, first)),
+                pieces,
+                rows -> new Rel.Project(first.apply(rows), kept));
+    }
+
     /** The rows at both ends of each piece, which in their order hold every neighbour that lies across a cut. */
     private Rows rims(Rows local, Expr onRim, double pieces) {
         Graph graph = context.graph();
@@ -105,7 +130,7 @@ record WindowPieces(
         List<Column> copies = graph.copies(on);
         List<Column> values = Lists.filter(table.columns(), column -> !on.contains(column));
         Rows renamed = graph.map(table, all -> Build.rename(all, Lists.join(on, values), Lists.join(copies, values)));
-        Rows own = context.smallValues().isDerivedAt(renamed, rows)
+        Rows own = !on.contains(range) || context.smallValues().isDerivedAt(renamed, rows)
                 ? context.smallValues().at(renamed, rows)
                 : context.exchanges().direct(renamed, copies.get(on.indexOf(range)), rows.tasks());
         return graph.inOrderTo(

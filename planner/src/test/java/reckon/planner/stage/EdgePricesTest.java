@@ -43,7 +43,13 @@ class EdgePricesTest {
 
         assertThat(modes(longRun, OPTIONS.withFailureRate(1e-4))).containsOnly(Edge.Mode.KEEP);
         assertThat(modes(longRun, OPTIONS.withFailureRate(0.001))).contains(Edge.Mode.KEEP, Edge.Mode.DURABLE);
-        assertThat(modes(longRun, OPTIONS.withFailureRate(0.1))).containsOnly(Edge.Mode.DURABLE);
+    }
+
+    @Test
+    void edgesThatComeAfterManyFailuresAreLeftToSpareCopies() {
+        assertThat(modes(Chains.of(10, 1000, 60, 400_000_000_000L), OPTIONS.withFailureRate(0.1)))
+                .startsWith(Edge.Mode.DURABLE, Edge.Mode.DURABLE, Edge.Mode.DURABLE)
+                .endsWith(Edge.Mode.KEEP, Edge.Mode.KEEP, Edge.Mode.KEEP);
     }
 
     @Test
@@ -51,7 +57,7 @@ class EdgePricesTest {
         List<Loss> losses = Collections.nCopies(16, new Loss(0, 50, 1, 0.002, false));
 
         assertThat(modes(SHORT, measured(losses, 1, 1))).containsOnly(Edge.Mode.KEEP);
-        assertThat(modes(SHORT, measured(losses, 10, 10))).containsOnly(Edge.Mode.DURABLE);
+        assertThat(modes(SHORT, measured(losses, 10, 10))).containsExactly(Edge.Mode.DURABLE, Edge.Mode.KEEP);
         assertThat(modes(SHORT, measured(losses, 10, 10, 0.001)))
                 .as("slow syncs")
                 .containsOnly(Edge.Mode.KEEP);

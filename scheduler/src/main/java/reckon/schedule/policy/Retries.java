@@ -17,7 +17,7 @@ public final class Retries {
 
     private Retries() {}
 
-    /** Throttling never fails a task. The pause doubles, and differs by attempt, so that not all come back at once. */
+    /** An outage never fails a task. The pause doubles, and differs by attempt, so that not all come back at once. */
     public static long throttledPauseMillis(int throttles, long attempt) {
         long millis = FIRST_THROTTLED_PAUSE_MILLIS << Math.min(throttles - 1, MOST_DOUBLINGS);
         return new SplittableRandom(attempt).nextLong(millis / 2, millis);
@@ -47,7 +47,7 @@ public final class Retries {
         return switch (kind) {
             case USAGE, DATA -> OptionalLong.empty();
             case DISK_FULL, MEMORY -> OptionalLong.of(0);
-            case TRANSIENT, THROTTLED, UNREADABLE ->
+            case TRANSIENT, THROTTLED, UNREACHABLE, UNREADABLE ->
                 OptionalLong.of(failures <= 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));
         };
     }

@@ -65,6 +65,11 @@ public final class StageTimes {
         storeMillis = Math.max(storeMillis, millis);
     }
 
+    /** Of an attempt that finds nothing folded. */
+    public double usualSeconds() {
+        return awayMillis(0) / 1000;
+    }
+
     boolean isMeasured() {
         return whole.count > 0;
     }

@@ -1,7 +1,9 @@
 package reckon.sql.bind;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -9,11 +11,13 @@ import java.util.function.Supplier;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
+import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
+import reckon.sql.SideSessions;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
@@ -84,18 +88,54 @@ public final class Binder {
         try {
             List<Definition> written = script.get();
             List<Definition> definitions = ClaimedKeys.expand(written, settings.histories());
-            return Session.withEmptyDatabase(
-                    settings.timeZone(),
-                    plain -> plain.withStrictDatabase(settings.timeZone(), session -> {
-                        StatementBinder binder = new StatementBinder(session, plain, settings, sources, definitions);
-                        foresee.accept(definitions.stream()
-                                .flatMap(binder::evidentSources)
-                                .toList());
-                        definitions.forEach(definition -> bind(binder, definition, fileName));
-                        return binder.pipeline(ClaimedKeys.namesIn(written));
-                    }));
+            Map<SourceSpec, Source> known = new HashMap<>();
+            Attempt attempt = new Attempt(
+                    fileName,
+                    definitions,
+                    ClaimedKeys.namesIn(written),
+                    settings,
+                    spec -> known.computeIfAbsent(spec, sources));
+            try (SideSessions side = new SideSessions(settings.timeZone())) {
+                return Session.withEmptyDatabase(
+                        settings.timeZone(), plain -> attempt.bindOnceOrTwice(plain, side, foresee));
+            }
         } catch (Refusal refusal) {
             throw refusal.in(fileName, 1);
+        }
+    }
+
+    private record Attempt(
+            String fileName,
+            List<Definition> definitions,
+            List<String> claimed,
+            BindSettings settings,
+            Function<SourceSpec, Source> sources) {
+        /** The second time, each statement waits to hear whether it can be taken apart. */
+        Pipeline bindOnceOrTwice(Session plain, SideSessions side, Consumer<List<SourceSpec>> foresee) {
+            LateRebinding late = new LateRebinding(side);
+            Supplier<Pipeline> first;
+            try {
+                Pipeline bound = bindAll(plain, side, foresee, late::begin);
+                first = () -> bound;
+            } catch (Refusal | ReckonException e) {
+                first = () -> {
+                    throw e;
+                };
+            }
+            return late.allBind(plain) ? first.get() : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
+        }
+
+        private Pipeline bindAll(
+                Session plain, SideSessions side, Consumer<List<SourceSpec>> foresee, Consumer<Rel> rebinding) {
+            return plain.withStrictDatabase(settings.timeZone(), session -> {
+                StatementBinder binder =
+                        new StatementBinder(session, plain, settings, sources, definitions, side, rebinding);
+                LookAhead ahead = new LookAhead(session, definitions, settings.variables());
+                foresee.accept(ahead.sources());
+                ahead.parse(side);
+                definitions.forEach(definition -> bind(binder, definition, fileName));
+                return binder.pipeline(claimed);
+            });
         }
     }
 

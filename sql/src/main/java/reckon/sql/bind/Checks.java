@@ -1,33 +1,77 @@
 package reckon.sql.bind;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import reckon.plan.Pipeline;
+import reckon.sql.Sql;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.Lexer;
 
-/** Sees to it that no check passes in silence, on the engine and in the reference run alike. */
+/** Sees to it that no check passes in silence or hides another, on the engine and in the reference run alike. */
 public final class Checks {
     /** Every database has this, since DuckDB's own function does nothing when its message is NULL. */
     public static final String ERROR =
             "CREATE MACRO error(message) AS system.main.error(coalesce(CAST(message AS VARCHAR),"
                     + " 'error() was called with a message that is NULL; build it with concat, since || gives NULL if a part is'))";
 
-    private static final int SHOWN_CHARACTERS = 1_000;
+    private static final int SHOWN_CHARACTERS = 500;
+    private static final Pattern REPORT = Pattern.compile("The check at line [0-9]+ found [0-9]+ row");
 
-    private Checks() {}
+    private final List<Definition> reports = new ArrayList<>();
 
     /**
-     * For a check whose rows are {@link Findings}.
+     * For a check whose rows are {@link Findings}: a temporary table with one sentence about them, if there are any.
      *
      * @param callsError whether its author may have meant it to fail only there
      */
-    public static Definition failingOnRows(Definition check, boolean callsError) {
+    public Definition report(Definition check, boolean callsError) {
         String advice = callsError ? ". To fail only where error() is reached, select nothing but that call" : "";
-        return Definition.check(onLine(check.line(), """
-                SELECT error(concat('The check at line %d found ', count(*), \
-                CASE WHEN count(*) = 1 THEN ' row: ' ELSE ' rows, such as ' END, min("found row"), '%s')) \
+        int number = reports.size() + 1;
+        Fragment query = onLine(check.line(), """
+                SELECT %d AS "check number", concat(count(*), ' at line %d') AS "check count", \
+                concat('The check at line %d found ', count(*), \
+                CASE WHEN count(*) = 1 THEN ' row: ' ELSE ' rows, such as ' END, min("found row"), \
+                CASE WHEN min("found row") < max("found row") THEN ' and ' || max("found row") END, '%s') AS "check report" \
                 FROM (SELECT left(CAST(struct_pack(*COLUMNS(*)) AS VARCHAR), %d) AS "found row" FROM (%s)) \
                 HAVING count(*) > 0""".formatted(
-                        check.line(), advice, SHOWN_CHARACTERS, check.body().text())));
+                        number,
+                        check.line(),
+                        check.line(),
+                        advice,
+                        SHOWN_CHARACTERS,
+                        check.body().text()));
+        reports.add(new Definition(
+                Definition.Kind.TEMP_TABLE, Pipeline.FINDINGS + number, List.of(), false, query, check.line()));
+        return reports.getLast();
+    }
+
+    /** The last check, which fails with all of those sentences. The counts come first, since a long error is cut. */
+    public Optional<Definition> verdict() {
+        String all = reports.stream()
+                .map(report -> "FROM " + Sql.identifier(report.name()))
+                .collect(Collectors.joining(" UNION ALL "));
+        return reports.stream()
+                .findFirst()
+                .map(first -> new Definition(
+                        Definition.Kind.CHECK,
+                        "the checks",
+                        List.of(),
+                        false,
+                        onLine(first.line(), """
+                SELECT error(concat(CASE WHEN count(*) > 1 THEN concat(count(*), ' checks found rows: ', \
+                string_agg("check count", ', ' ORDER BY "check number"), '. ') END, \
+                string_agg("check report", '. ' ORDER BY "check number"))) FROM (%s) HAVING count(*) > 0\
+                """.formatted(all)),
+                        first.line()));
+    }
+
+    /** Whether a run's error is the {@link #verdict}. */
+    public static boolean areReportedBy(String error) {
+        return REPORT.matcher(error).find();
     }
 
     private static Fragment onLine(int line, String query) {

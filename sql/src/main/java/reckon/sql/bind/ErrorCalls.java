@@ -176,7 +176,7 @@ public final class ErrorCalls {
             case Rel.Limit limit -> need(SortKey.columnsOf(limit.orderBy()));
             case Rel.Numbering numbering -> need(List.of(numbering.series(), numbering.ordinal()));
             case Rel.Scan _, Rel.Opaque _, Rel.SieveBits _, Rel.Sieve _ -> {}
-            case Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
+            case Rel.Receive _, Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
     }
 

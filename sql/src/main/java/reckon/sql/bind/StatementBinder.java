@@ -1,31 +1,23 @@
 package reckon.sql.bind;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
-import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
-import reckon.plan.SortKey;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
+import reckon.sql.SideSessions;
 import reckon.sql.Sql;
-import reckon.sql.Types;
 import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.HiddenCasts;
 import reckon.sql.cast.StrictCasts;
@@ -39,10 +31,7 @@ import reckon.sql.index.IndexStatement;
 import reckon.sql.index.KeyOrigins;
 import reckon.sql.lower.Constants;
 import reckon.sql.lower.ExprReader;
-import reckon.sql.lower.NanSigns;
-import reckon.sql.lower.PlanReader;
 import reckon.sql.lower.Relation;
-import reckon.sql.lower.Untranslatable;
 import reckon.sql.script.Definition;
 import reckon.sql.script.FileReads;
 import reckon.sql.script.Fragment;
@@ -59,6 +48,7 @@ final class StatementBinder {
     /** For the SQL that we write. Like a worker's, it has no macro that could hide a built-in function. */
     private final Session plain;
 
+    private final SideSessions side;
     private final BindSettings settings;
     private final Context context;
     private final Steps steps;
@@ -68,19 +58,21 @@ final class StatementBinder {
     private final ComparedTexts compared;
     private final WrittenOut writtenOut;
     private final Findings findings;
+    private final Checks checks = new Checks();
     private final List<UniqueIndex> indexes = new ArrayList<>();
     private final Mends mends;
+    private final StatementSteps accepted;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
-
-    /** The views that call {@code error}, themselves or through another view. */
-    private final Set<String> raisingViews = new HashSet<>();
 
     StatementBinder(
             Session session,
             Session plain,
             BindSettings settings,
             Function<SourceSpec, Source> sources,
-            List<Definition> definitions) {
+            List<Definition> definitions,
+            SideSessions side,
+            Consumer<Rel> rebinding) {
+        this.side = side;
         ColumnFactory columns = new ColumnFactory(0);
         this.session = session;
         this.plain = plain;
@@ -93,6 +85,8 @@ final class StatementBinder {
         this.compared = new ComparedTexts(session, context);
         this.writtenOut = new WrittenOut(session);
         this.findings = new Findings(plain);
+        OpaqueStatement opaque = new OpaqueStatement(context, tables, names, compared, session, plain, settings);
+        this.accepted = new StatementSteps(context, tables, names, compared, session, opaque, rebinding);
         this.mends = new Mends(session, this::plan, macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
         session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
@@ -102,20 +96,11 @@ final class StatementBinder {
     }
 
     Pipeline pipeline(List<String> claimed) {
+        checks.verdict().ifPresent(verdict -> bindQuery(verdict, List.of()));
         if (steps.all().stream().allMatch(step -> step.role() == Role.VIEW)) {
             throw new Refusal("the pipeline has no output; write one with CREATE TABLE name AS SELECT ...");
         }
         return new Pipeline(tables.sources(), steps.all(), context.columns().nextId(), List.copyOf(indexes), claimed);
-    }
-
-    /** None if an argument needs an earlier macro, or is wrong; binding the statement will tell which. */
-    Stream<SourceSpec> evidentSources(Definition definition) {
-        try {
-            Restrictions.checkText(definition.body(), settings.variables());
-            return new FileReads(session).in(definition).stream().map(FileReads.FileRead::spec);
-        } catch (Refusal e) {
-            return Stream.empty();
-        }
     }
 
     void bind(Definition written) {
@@ -140,8 +125,9 @@ final class StatementBinder {
             ErrorCalls.refuseDropped(plan, TimeGuards.withWholeUnits(definition.select(query)), plain);
         }
         if (countsRows) {
-            Definition counting = Checks.failingOnRows(definition, ErrorCalls.anyIn(plan));
-            bindQuery(counting, sources(counting));
+            Definition report = checks.report(definition, ErrorCalls.anyIn(plan));
+            names.expect(report);
+            bindQuery(report, sources(report));
         } else {
             findings.note(definition, plan);
             bindQuery(definition, sources, plan);
@@ -166,9 +152,23 @@ final class StatementBinder {
         indexes.add(index);
         List<Definition> restated = Lists.join(
                 index.constantKeys() == null ? List.of(statement.hiddenTable()) : List.of(),
-                statement.history().decides(index.claims()) ? List.of() : statement.check());
+                statement.history().decides(index.claims())
+                        ? List.of()
+                        : statement.check(index.constantKeys() == null));
         restated.forEach(names::expect);
-        restated.forEach(this::bind);
+        restated.forEach(this::bindOwn);
+    }
+
+    /** What we have written ourselves has none of the forms that are refused or mended. */
+    private void bindOwn(Definition definition) {
+        names.define(definition);
+        List<Fragment.Edit> sources = sources(definition);
+        accepted.take(
+                definition,
+                sources,
+                session.plan(
+                        definition.select(definition.body().text(sources)),
+                        definition.body().line()));
     }
 
     private void defineMacro(Definition macro) {
@@ -235,63 +235,7 @@ final class StatementBinder {
         Restrictions.checkPlan(plan);
         casts.check(definition.select(definition.body().text(sources)));
 
-        names.noteReads(definition, plan);
-        List<String> columns = Nodes.list(plan, "expressions").stream()
-                .map(StatementBinder::declaration)
-                .toList();
-        Steps.Shared result = translate(definition, sources, plan);
-        if (names.mayBeRead(definition)) {
-            tables.define(definition.name(), columns, () -> steps.read(result));
-        }
-        reachErrors(definition, plan, result);
-    }
-
-    /**
-     * DuckDB computes all of a stored table, and we only what others need of one that is not published. So if it can reach
-     * an {@code error}, a check reads all of it.
-     */
-    private void reachErrors(Definition definition, JsonNode plan, Steps.Shared result) {
-        boolean raises = ErrorCalls.anyIn(plan)
-                || Nodes.all(plan).stream()
-                        .anyMatch(node ->
-                                raisingViews.contains(PlanReader.table(node).toLowerCase(Locale.ROOT)));
-        if (raises && definition.kind() == Definition.Kind.VIEW) {
-            raisingViews.add(definition.key());
-        } else if (raises && names.role(definition) == Role.VIEW) {
-            Relation all = steps.read(result);
-            Rel columns = Rel.Project.keep(all.rel(), all.slots());
-            String name = steps.claim("check at line " + definition.line());
-            steps.add(List.of(new Step(name, Role.CHECK, columns, definition.line())));
-        }
-    }
-
-    private Steps.Shared translate(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
-        String construct;
-        try {
-            Relation rows = new PlanReader(context, definition.name(), tables::read).read(plan);
-            return add(definition, plan, rows, !Rebinding.isPlain(plan));
-        } catch (Untranslatable e) {
-            steps.discardParts();
-            construct = e.construct();
-        }
-        if (construct.equals(NanSigns.CONSTRUCT)) {
-            String query = TimeGuards.withWholeUnits(
-                    definition.select(definition.body().text(sources)));
-            if (NanSigns.restore(plan, compared.treesFor(query), session)) {
-                return translate(definition, sources, plan);
-            }
-        }
-        try {
-            Relation rows = new OpaqueStatement(context, tables, names, compared, session, plain, settings)
-                    .wrap(definition, sources, plan, construct);
-            return add(definition, plan, rows, false);
-        } catch (Refusal e) {
-            if (!construct.equals(NanSigns.CONSTRUCT) || !NanSigns.forgo(plan, definition.body())) {
-                throw e;
-            }
-            steps.discardParts();
-            return translate(definition, sources, plan);
-        }
+        accepted.take(definition, sources, plan);
     }
 
     private JsonNode plan(Definition definition) {
@@ -302,6 +246,7 @@ final class StatementBinder {
         try {
             String written = definition.select(query);
             String guarded = TimeGuards.withWholeUnits(written);
+            session.parseAhead(guarded, side);
             JsonNode plan = session.plan(written, definition.body().line());
             if (!guarded.equals(written)) {
                 plan = withNamesOf(plan, session.plan(guarded, definition.body().line()));
@@ -341,74 +286,5 @@ final class StatementBinder {
             }
         }
         return read.replaceWith(Sql.identifier(tables.standIn(read.spec())));
-    }
-
-    private static String declaration(JsonNode column) {
-        String name = Sql.identifier(Nodes.text(column, "alias"));
-        try {
-            return name + " " + Types.spelling(Types.declared(column));
-        } catch (Untranslatable e) {
-            throw new Refusal("the column " + name + " has " + e.construct()
-                    + ", which a view or table cannot hold; cast it to another type, such as VARCHAR");
-        }
-    }
-
-    /** Adds the statement's steps, and returns the one that later statements read. */
-    private Steps.Shared add(Definition definition, JsonNode plan, Relation rows, boolean verify) {
-        String name = names.step(definition);
-        Role role = names.role(definition);
-        Relation named = named(names.mayBeRead(definition) ? rows : rows.unordered(), Nodes.list(plan, "expressions"));
-        // A table has exactly its columns, so an order on others needs a step before it.
-        boolean hidesOrder =
-                role != Role.VIEW && named.needed().size() > named.slots().size();
-        Steps.Shared shared = new Steps.Shared(hidesOrder ? steps.claim(name + ".ordered") : name, named);
-        List<Step> added = new ArrayList<>(
-                steps.assemble(new Step(shared.step(), hidesOrder ? Role.VIEW : role, named.rel(), definition.line())));
-        if (verify) {
-            added.forEach(step -> verify(step.body()));
-        }
-        if (hidesOrder) {
-            Relation read = steps.read(shared);
-            Rel visible = new Rel.Project(
-                    read.rel(), read.slots().stream().map(Assignment::keep).toList());
-            added.add(new Step(name, role, visible, definition.line()));
-        }
-        steps.add(added);
-        return shared;
-    }
-
-    private void verify(Rel body) {
-        try {
-            Rebinding.bind(plain, body);
-        } catch (Refusal e) {
-            throw new Untranslatable("a call that cannot be taken apart (" + e.getMessage() + ")");
-        }
-    }
-
-    /** One column of the right name for each slot, and then those that only the order needs. */
-    private Relation named(Relation rows, List<JsonNode> columns) {
-        Map<Column, Column> renamed = new HashMap<>();
-        List<Assignment> assignments = new ArrayList<>();
-        for (int i = 0; i < columns.size(); i++) {
-            Column slot = Relation.slot(rows.slots(), i);
-            String name = Nodes.text(columns.get(i), "alias");
-            Column column = slot.name().equals(name) ? slot : context.columns().create(name, slot.type());
-            renamed.putIfAbsent(slot, column);
-            assignments.add(new Assignment(column, slot.ref()));
-        }
-        List<Column> slots = assignments.stream().map(Assignment::column).toList();
-        List<SortKey> order = new ArrayList<>();
-        for (SortKey key : rows.order()) {
-            if (renamed.putIfAbsent(key.column(), key.column()) == null) {
-                assignments.add(Assignment.keep(key.column()));
-            }
-            order.add(
-                    new SortKey(renamed.getOrDefault(key.column(), key.column()), key.descending(), key.nullsFirst()));
-        }
-        Rel rel = rows.rel() instanceof Rel.Project project
-                        && project.assignments().stream().allMatch(Assignment::isKept)
-                ? project.input()
-                : rows.rel();
-        return new Relation(new Rel.Project(rel, List.copyOf(assignments)), slots, order);
     }
 }

@@ -59,7 +59,11 @@ final class Tables {
     }
 
     String standIn(SourceSpec spec) {
-        return "input files " + (specs.indexOf(spec) + 1);
+        return standIn(specs.indexOf(spec));
+    }
+
+    static String standIn(int source) {
+        return "input files " + (source + 1);
     }
 
     /** @param columns each with its name and type, as in CREATE TABLE */

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
@@ -33,6 +33,8 @@ public final class ComparedTexts {
 
     private static final Pattern SEARCHES = Pattern.compile(
             "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");
+
+    private static final Set<String> RESIZES = Set.of("list_resize", "array_resize");
 
     private final Session session;
     private final Context context;
@@ -98,16 +100,17 @@ public final class ComparedTexts {
 
     /** {@link CutConstants} has the casts of a bare string. */
     private void mark(JsonNode plan, JsonNode tree) {
-        Predicate<JsonNode> isWritten = explicit.in(tree);
-        Nodes.all(plan).stream()
+        List<JsonNode> casts = Nodes.all(plan).stream()
                 .flatMap(node -> converted(node).stream())
                 .filter(side -> Nodes.type(side).equals("OPERATOR_CAST")
                         && Nodes.text(Types.declared(side), "id").matches("DATE|" + CutConstants.EXACT_TYPES)
                         && Nodes.text(Types.declared(Nodes.child(side, 0)), "id")
                                 .matches("VARCHAR|ENUM")
-                        && !CutConstants.isOfBareString(side)
-                        && !isWritten.test(side))
-                .forEach(cast -> ((ObjectNode) cast).put(MARK, true));
+                        && !CutConstants.isOfBareString(side))
+                .toList();
+        if (!casts.isEmpty()) {
+            casts.stream().filter(explicit.in(tree).negate()).forEach(cast -> ((ObjectNode) cast).put(MARK, true));
+        }
     }
 
     public static boolean anyMarkedIn(JsonNode plan) {
@@ -128,7 +131,7 @@ public final class ComparedTexts {
         if (Nodes.type(node).equals("LOGICAL_RECURSIVE_CTE")) {
             return Nodes.list(Nodes.child(node, 1), "expressions");
         }
-        return Nodes.function(node).matches("(list|array)_resize") ? Nodes.list(node, "children") : sides(node);
+        return RESIZES.contains(Nodes.function(node)) ? Nodes.list(node, "children") : sides(node);
     }
 
     /** What the node compares, if anything. */
@@ -142,7 +145,7 @@ public final class ComparedTexts {
     }
 
     static boolean searches(String function) {
-        return SEARCHES.matcher(function).matches();
+        return !function.isEmpty() && SEARCHES.matcher(function).matches();
     }
 
     /** The marked casts of a plan that are not of a constant that fits. */

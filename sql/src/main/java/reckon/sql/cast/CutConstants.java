@@ -40,6 +40,9 @@ public final class CutConstants {
     private static final Pattern OF_THE_DAY = Pattern.compile(
             "(iso)?year|quarter|month(name)?|week(day|ofyear)?|yearweek|day(name|of\\w+)?|isodow|last_day");
 
+    private static final Pattern WITH_A_UNIT = Pattern.compile("date_?(diff|part|trunc)");
+    private static final Set<String> EXTREMES = Set.of("greatest", "least");
+
     private CutConstants() {}
 
     /** {@code INTERVAL '1.5' HOUR} is one hour. */
@@ -60,8 +63,12 @@ public final class CutConstants {
 
     /** A bare string gets the type that its place asks for, so that {@code 1 = '1.4'}, and {@code coalesce(n, '2.6')} is 3. */
     public static void check(JsonNode plan) {
+        List<JsonNode> nodes = Nodes.all(plan);
+        if (nodes.stream().noneMatch(CutConstants::isCut)) {
+            return;
+        }
         Set<JsonNode> harmless = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (JsonNode node : Nodes.all(plan)) {
+        for (JsonNode node : nodes) {
             harmless.addAll(lastDay(node));
             harmless.addAll(dayAlone(node));
             choices(node).stream()
@@ -69,12 +76,15 @@ public final class CutConstants {
                             || NEVER.matcher(textOf(value)).lookingAt())
                     .filter(CutConstants::isDate)
                     .forEach(harmless::add);
-            String text = textOf(node);
-            if (isOfBareString(node) && !harmless.contains(node) && isCut(text, Types.declared(node))) {
-                throw new Refusal(Sql.literal(text) + " is read as a " + Types.of(node)
+            if (!harmless.contains(node) && isCut(node)) {
+                throw new Refusal(Sql.literal(textOf(node)) + " is read as a " + Types.of(node)
                         + ", which cannot hold all of it; cast it to the type that is meant");
             }
         }
+    }
+
+    private static boolean isCut(JsonNode node) {
+        return isOfBareString(node) && isCut(textOf(node), Types.declared(node));
     }
 
     /** The time does not matter to {@code day <= '2027-01-31 23:59:59'}. */
@@ -94,8 +104,11 @@ public final class CutConstants {
     /** Nor does it to {@code year}, or to {@code date_diff('day', ...)}, which counts midnights. */
     private static List<JsonNode> dayAlone(JsonNode node) {
         String function = Nodes.function(node);
+        if (function.isEmpty()) {
+            return List.of();
+        }
         boolean ignoresTime = OF_THE_DAY.matcher(function).matches()
-                || (function.matches("date_?(diff|part|trunc)")
+                || (WITH_A_UNIT.matcher(function).matches()
                         && WHOLE_DAYS.matcher(textOf(node)).matches());
         return ignoresTime ? Lists.filter(Nodes.list(node, "children"), CutConstants::isDate) : List.of();
     }
@@ -109,7 +122,7 @@ public final class CutConstants {
                         List.of(node.path("else_expr")));
             case "WINDOW_LAG", "WINDOW_LEAD" -> List.of(Nodes.child(node, 2));
             case "OPERATOR_COALESCE" -> Nodes.list(node, "children");
-            default -> Nodes.function(node).matches("greatest|least") ? Nodes.list(node, "children") : List.of();
+            default -> EXTREMES.contains(Nodes.function(node)) ? Nodes.list(node, "children") : List.of();
         };
     }
 

@@ -15,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class FoldedComparisons {
     private static final Set<String> COMPARING = Set.of("COMPARISON", "BETWEEN", "CASE");
+    private static final Set<String> CALLS = Set.of("FUNCTION", "OPERATOR");
     private static final Set<String> NOT_CONSTANT = Set.of("COLUMN_REF", "STAR", "SUBQUERY", "WINDOW");
 
     private FoldedComparisons() {}
@@ -51,7 +52,7 @@ public final class FoldedComparisons {
 
     /** Any other call may give a string the type of its parameter. */
     private static boolean mayConvert(JsonNode node) {
-        return Nodes.text(node, "class").matches("FUNCTION|OPERATOR")
+        return CALLS.contains(Nodes.text(node, "class"))
                 && !isVariable(node)
                 && Nodes.all(node).stream()
                         .anyMatch(part -> isVariable(part)

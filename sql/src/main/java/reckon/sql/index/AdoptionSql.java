@@ -100,7 +100,7 @@ public final class AdoptionSql {
 
     /** The output that has the distinct keys of the run at this position. */
     public static String tableOf(int run) {
-        return "adopted_keys_" + run;
+        return Amendment.Adopted.TABLE_PREFIX + run;
     }
 
     /** @param columns the names of the index's */

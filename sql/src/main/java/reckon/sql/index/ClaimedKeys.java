@@ -87,7 +87,7 @@ public final class ClaimedKeys {
                                     columns,
                                     i -> key(i) + " AS "
                                             + Sql.identifier(columns.get(i).name())),
-                            rows(history.standing(), typesOf(columns, history)));
+                            standing(history, history.widest(columns)));
         }
         List<Definition> declared = named(pipeline, Definition.Kind.INDEX, history.index());
         if (declared.isEmpty()) {
@@ -98,44 +98,29 @@ public final class ClaimedKeys {
                 .formatted(Sql.commas(declared.getFirst().columns(), name -> "NULL AS " + Sql.identifier(name)));
     }
 
-    /** Those that hold the values of every run. Only integers can differ. */
-    static List<Type> typesOf(List<KeyColumn> columns, IndexHistory history) {
-        List<Type> types = new ArrayList<>(Lists.map(columns, KeyColumn::type));
-        Stream.concat(history.standing().stream(), Stream.ofNullable(history.replaced()))
-                .forEach(held -> IntStream.range(0, types.size())
-                        .forEach(i -> types.set(
-                                i,
-                                wider(
-                                        types.get(i),
-                                        held.claims().columns().get(i).type()))));
-        return types;
+    /** The keys of the standing runs, each with its {@link Claims#HOLDER}. */
+    static String standing(IndexHistory history, List<Type> types) {
+        return rows(history.standing(), history.standingPath(), types);
     }
 
-    private static Type wider(Type one, Type other) {
-        boolean huge = Stream.of(one, other)
-                .anyMatch(type -> type.kind() == Type.Kind.HUGEINT || type.kind() == Type.Kind.UBIGINT);
-        return one.equals(other) ? one : huge ? Type.HUGEINT : Type.BIGINT;
+    static String replaced(IndexHistory history, List<Type> types) {
+        return rows(Stream.ofNullable(history.replaced()).toList(), history.replacedPath(), types);
     }
 
-    /** The runs' keys, each with the {@link #holderOf holder} that has it. */
-    static String rows(List<Held> runs, List<Type> types) {
-        String select = "SELECT %s, CAST(%s AS BIGINT) AS holder FROM "
-                .formatted(each(types, i -> "CAST(%s AS %s) AS %1$s".formatted(key(i), types.get(i))), Claims.ID);
+    private static String rows(List<Held> runs, String path, List<Type> types) {
+        String select = "SELECT %s, CAST(%s AS VARCHAR) AS %2$s FROM "
+                .formatted(each(types, i -> "CAST(%s AS %s) AS %1$s".formatted(key(i), types.get(i))), Claims.HOLDER);
         List<String> parts = new ArrayList<>();
-        List<Claims> stored = Lists.filter(Lists.map(runs, Held::claims), claims -> claims.folder() != null);
-        for (List<Claims> alike : Lists.grouped(stored, Claims::columns)) {
-            parts.add(select
-                    + "read_parquet(%s, hive_partitioning = true)"
-                            .formatted(Sql.list(Lists.map(alike, claims -> FileReads.PUBLISHED + claims.glob()))));
+        if (runs.stream().anyMatch(held -> held.claims().hasFiles())) {
+            parts.add(select + "read_parquet(" + Sql.literal(FileReads.PUBLISHED + path) + ")");
         }
         List<String> values = new ArrayList<>();
-        for (int run = 0; run < runs.size(); run++) {
-            for (List<String> key :
-                    Objects.requireNonNullElse(runs.get(run).claims().constantKeys(), List.<List<String>>of())) {
-                values.add("(" + Sql.commas(key, Sql::literal) + ", " + holderOf(runs, run) + ")");
+        for (Held held : runs) {
+            for (List<String> key : Objects.requireNonNullElse(held.claims().constantKeys(), List.<List<String>>of())) {
+                values.add("(" + Sql.commas(key, Sql::literal) + ", " + Sql.literal(held.run()) + ")");
             }
         }
-        String names = " constants(" + keys(types) + ", " + Claims.ID + ")";
+        String names = " constants(" + keys(types) + ", " + Claims.HOLDER + ")";
         if (!values.isEmpty()) {
             parts.add(select + "(VALUES " + String.join(", ", values) + ")" + names);
         }
@@ -144,14 +129,8 @@ public final class ClaimedKeys {
                 : String.join(" UNION ALL ", parts);
     }
 
-    /** A number for one of the runs, which is cheaper to carry on each row than its key. */
-    static long holderOf(List<Held> runs, int run) {
-        String folder = runs.get(run).claims().folder();
-        return folder == null ? -1L - run : Long.parseLong(folder.substring(folder.indexOf('=') + 1));
-    }
-
     static String key(int position) {
-        return "key_" + (position + 1);
+        return Claims.keyName(position);
     }
 
     static String keys(List<?> columns) {

@@ -7,14 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory;
-import reckon.plan.index.IndexHistory.Held;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.Violation;
 import reckon.sql.Refusal;
@@ -80,8 +78,13 @@ public record IndexStatement(
         return statement(Definition.Kind.TABLE, Claims.tableOf(index.key()), ownKeys());
     }
 
-    /** A view of the distinct keys, and the check that reads it. */
-    public List<Definition> check() {
+    /**
+     * A view of the distinct keys, and the check that reads it.
+     *
+     * @param hasHiddenTable whose rows lie in ranges of the keys already
+     */
+    public List<Definition> check(boolean hasHiddenTable) {
+        String rows = hasHiddenTable ? "FROM " + Sql.identifier(Claims.tableOf(index.key())) : ownKeys();
         String own = "keys of index " + index.key();
         String keys = ClaimedKeys.keys(columns);
         String report = """
@@ -89,15 +92,15 @@ public record IndexStatement(
                 totals AS (SELECT kind, count(*) AS total, sum(n) AS total_rows FROM findings GROUP BY kind), \
                 shown AS (SELECT kind, string_agg(%s, ', ' ORDER BY %3$s) AS examples, min(CASE %4$s END) AS null_column \
                 FROM (SELECT * FROM findings ORDER BY kind, %3$s LIMIT %5$d) GROUP BY kind) \
-                SELECT error(arg_min(message, kind)) \
-                FROM (SELECT kind, CASE %6$s END AS message FROM totals JOIN shown USING (kind)) \
+                SELECT error(substr(min(message), 2)) \
+                FROM (SELECT kind || CASE %6$s END AS message FROM totals JOIN shown USING (kind)) \
                 WHERE message IS NOT NULL HAVING count(*) > 0""".formatted(
                 findings(Sql.identifier(own), keys), example(), keys, firstNull(), Violation.SHOWN_KEYS, messages());
         return List.of(
                 statement(
                         Definition.Kind.VIEW,
                         own,
-                        "SELECT %s, count(*) AS n FROM (%s) GROUP BY %1$s".formatted(keys, ownKeys())),
+                        "SELECT %s, count(*) AS n FROM (%s) GROUP BY %1$s".formatted(keys, rows)),
                 statement(Definition.Kind.CHECK, "check of index " + index.key(), report));
     }
 
@@ -110,26 +113,26 @@ public record IndexStatement(
 
     /** A row for each key that is NULL (kind 0), repeated (1), claimed by n runs (2) or dropped (3). */
     private String findings(String own, String keys) {
-        List<Type> types = ClaimedKeys.typesOf(columns, history);
-        String former = ClaimedKeys.rows(Stream.ofNullable(history.replaced()).toList(), types);
+        List<Type> types = history.widest(columns);
+        String former = ClaimedKeys.replaced(history, types);
         String anyNull = ClaimedKeys.anyNull(columns);
         List<String> parts = new ArrayList<>();
         parts.add(
-                "SELECT CASE WHEN %s THEN 0 ELSE 1 END AS kind, %s, n, 0 AS one, 0 AS other FROM %s WHERE n > 1 OR %1$s"
+                "SELECT CASE WHEN %s THEN 0 ELSE 1 END AS kind, %s, n, '' AS one, '' AS other FROM %s WHERE n > 1 OR %1$s"
                         .formatted(anyNull, keys, own));
         if (violations.contains(Violation.CLAIMED)) {
             parts.add(
-                    "SELECT 2, %s, count(*), min(holder), max(holder) FROM (%s) SEMI JOIN %s USING (%1$s)%4$s GROUP BY %1$s"
+                    "SELECT 2, %s, count(*), min(holder), max(holder) FROM %3$s JOIN (%2$s) USING (%1$s)%4$s GROUP BY %1$s"
                             .formatted(
                                     keys,
-                                    ClaimedKeys.rows(history.standing(), types),
+                                    ClaimedKeys.standing(history, types),
                                     own,
                                     history.replaced() == null
                                             ? ""
                                             : " ANTI JOIN (" + former + ") USING (" + keys + ")"));
         }
         if (violations.contains(Violation.UNRELATED)) {
-            parts.add("SELECT 3, %s, 1, 0, 0 FROM (%s) ANTI JOIN %s USING (%1$s)".formatted(keys, former, own));
+            parts.add("SELECT 3, %s, 1, '', '' FROM (%s) ANTI JOIN %s USING (%1$s)".formatted(keys, former, own));
         }
         return String.join(" UNION ALL ", parts);
     }
@@ -140,12 +143,10 @@ public record IndexStatement(
         if (!violations.contains(Violation.CLAIMED)) {
             return "concat(" + key + ")";
         }
-        List<Held> runs = history.standing();
-        String runOf = Sql.list(Lists.map(runs, held -> "'" + held.run() + "'")) + "[list_position(["
-                + each(runs, run -> String.valueOf(ClaimedKeys.holderOf(runs, run))) + "], ";
         return """
-                concat(%s, CASE WHEN kind = 2 THEN concat(' by ', %2$sone)], CASE WHEN n > 1 THEN ' and ' || %2$sother)] END, \
-                CASE WHEN n > 2 THEN concat(' and ', n - 2, ' more') END) END)""".formatted(key, runOf);
+                concat(%s, CASE WHEN kind = 2 THEN concat(' by ''', one, '''', \
+                CASE WHEN n > 1 THEN concat(' and ''', other, '''') END, \
+                CASE WHEN n > 2 THEN concat(' and ', n - 2, ' more') END) END)""".formatted(key);
     }
 
     /** The same in every time zone. */

@@ -5,12 +5,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.sql.Refusal;
@@ -39,6 +42,15 @@ public final class KeyOrigins {
                 constantSteps.add(step.name());
             }
         }
+    }
+
+    /** The names of each output's columns that are computed from next_number, random or uuid. */
+    public SortedMap<String, List<String>> drawnOutputs() {
+        SortedMap<String, List<String>> byTable = new TreeMap<>();
+        for (Step step : Lists.filter(steps, each -> each.role() == Pipeline.Role.OUTPUT)) {
+            byTable.put(step.name(), Lists.map(Lists.filter(step.body().columns(), drawn::contains), Column::name));
+        }
+        return byTable;
     }
 
     public void refuseDrawn(List<Column> keys) {
@@ -140,7 +152,7 @@ public final class KeyOrigins {
                 }
             }
             case Rel.Scan _, Rel.Filter _, Rel.Join _, Rel.Dedup _, Rel.Limit _ -> {}
-            case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
+            case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
     }
 

@@ -111,7 +111,7 @@ public final class AsOfJoin {
         Scope asking = new Scope(context, Relation.of(probes));
         List<Rel.JoinKey> all =
                 Lists.join(keys, List.of(new Rel.JoinKey(asking.column(Expr.bigint(1), "first"), place, false)));
-        List<Rel.JoinKey> swapped = Lists.map(all, key -> new Rel.JoinKey(key.right(), key.left(), key.nullsEqual()));
+        List<Rel.JoinKey> swapped = Lists.map(all, Rel.JoinKey::swapped);
         return isFull
                 ? new Rel.Join(Rel.JoinKind.FULL, asking.rel(), numbered, all, Expr.Literal.TRUE, null)
                 : new Rel.Join(Rel.JoinKind.LEFT, numbered, asking.rel(), swapped, Expr.Literal.TRUE, null);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -38,9 +37,7 @@ record SetOperations(Context context) {
             Rel right = all ? numberCopies(exactly(side, slots)) : exactly(side, slots);
             List<Column> leftColumns = left.columns();
             List<Column> rightColumns = right.columns();
-            List<Rel.JoinKey> keys = IntStream.range(0, leftColumns.size())
-                    .mapToObj(i -> new Rel.JoinKey(leftColumns.get(i), rightColumns.get(i), true))
-                    .toList();
+            List<Rel.JoinKey> keys = Rel.JoinKey.pairs(leftColumns, rightColumns, true);
             left = new Rel.Join(kind, left, right, keys, Expr.Literal.TRUE, null);
         }
         return distinctUnlessAll(node, new Relation(left, slots, List.of()));

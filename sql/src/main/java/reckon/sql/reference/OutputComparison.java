@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.plan.Lists;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.sql.Databases;
 import reckon.sql.Refusal;
@@ -69,7 +70,9 @@ public record OutputComparison(int tables, List<String> differences, List<String
 
     @Override
     public String toString() {
-        return isIdentical() ? "equal: " + tables + " tables" : String.join("; ", Lists.join(differences, otherForms));
+        return isIdentical()
+                ? "equal: " + Plural.of(tables, "table")
+                : String.join("; ", Lists.join(differences, otherForms));
     }
 
     private static OutputComparison compare(Session session, Path expected, Path actual) throws IOException {
@@ -153,7 +156,10 @@ public record OutputComparison(int tables, List<String> differences, List<String
         }
         String missing = surplus(session, expected, actual);
         String extra = surplus(session, actual, expected);
-        return missing.equals("0") && extra.equals("0") ? "" : missing + " rows missing, " + extra + " rows extra";
+        return missing.equals("0") && extra.equals("0")
+                ? ""
+                : Plural.of(Long.parseLong(missing), "row") + " missing, " + Plural.of(Long.parseLong(extra), "row")
+                        + " extra";
     }
 
     private static String columns(Session session, String table) {

@@ -124,17 +124,24 @@ public record ReferenceRun(
                     session,
                     empty,
                     spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links));
-            for (Definition definition : definitions) {
-                line = definition.line();
-                StrictCasts.during(session, () -> {
-                    if (definition.kind() == Definition.Kind.INDEX) {
-                        statements.checkIndex(definition, histories);
-                    } else {
-                        statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
-                    }
-                    return definition;
-                });
+            try {
+                for (Definition definition : definitions) {
+                    line = definition.line();
+                    StrictCasts.during(session, () -> {
+                        if (definition.kind() == Definition.Kind.INDEX) {
+                            statements.checkIndex(definition, histories);
+                        } else {
+                            statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
+                        }
+                        return definition;
+                    });
+                }
+            } catch (Refusal later) {
+                // A check may be there to explain just this error.
+                statements.judgeChecks(fileName);
+                throw later;
             }
+            statements.judgeChecks(fileName);
             return write(session, out);
         } catch (Refusal refusal) {
             throw Violation.raisedIn(String.valueOf(refusal.getMessage()))

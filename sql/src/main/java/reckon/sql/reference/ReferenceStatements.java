@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.index.Histories;
 import reckon.sql.Nodes;
@@ -40,6 +41,8 @@ final class ReferenceStatements {
     private final HiddenCasts casts;
     private final ComparedTexts compared;
     private final Findings findings;
+    private final Checks checks = new Checks();
+    private Optional<Definition> verdictSoFar = Optional.empty();
     private final Mends mends;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
 
@@ -67,19 +70,32 @@ final class ReferenceStatements {
             Optional<JsonNode> plan = plan(definition.select(overEmpty(definition)));
             if (plan.map(findings::areRowsOf).orElse(true)) {
                 executeAsWritten(
-                        Checks.failingOnRows(
-                                definition, plan.filter(ErrorCalls::anyIn).isPresent()),
-                        once);
+                        checks.report(definition, plan.filter(ErrorCalls::anyIn).isPresent()), once);
+                verdictSoFar = checks.verdict();
                 return;
             }
         }
         executeAsWritten(definition, once);
     }
 
+    /** Fails if a check has found rows. */
+    void judgeChecks(String fileName) {
+        verdictSoFar.ifPresent(verdict -> {
+            try {
+                StrictCasts.during(session, () -> {
+                    executeAsWritten(verdict, true);
+                    return verdict;
+                });
+            } catch (Refusal found) {
+                throw new ReckonException(ReckonException.Kind.DATA, fileName + ": " + found.getMessage(), found);
+            }
+        });
+    }
+
     /** Even constant keys are compared in SQL, and none are stored. */
     void checkIndex(Definition index, Histories histories) {
         ReferenceTable table = new ReferenceTable(session, IndexStatement.tableOf(index));
-        IndexStatement.of(index, table.columns(), histories).check().forEach(check -> execute(check, true));
+        IndexStatement.of(index, table.columns(), histories).check(false).forEach(check -> execute(check, true));
     }
 
     private String overEmpty(Definition definition) {

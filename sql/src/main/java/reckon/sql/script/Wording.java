@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.sql.bind.Restrictions;
 
@@ -19,6 +20,13 @@ public final class Wording {
         return Lexer.tokens(sql).stream()
                 .map(token -> sql.substring(token.start(), token.end()))
                 .toList();
+    }
+
+    /** Its tokens in lower case and without double quotes, among which are all names that it mentions. */
+    public static Set<String> words(String sql) {
+        return tokens(sql).stream()
+                .map(token -> token.replace("\"", "").toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
     }
 
     /** By name in lower case. A variable that only an unread view or an uncalled macro mentions is not read. */

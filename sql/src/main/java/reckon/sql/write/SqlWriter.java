@@ -104,6 +104,7 @@ public final class SqlWriter {
                     Rel.Read _,
                     Rel.Receive _,
                     Rel.Numbering _,
+                    Rel.Lookup _,
                     Rel.AssignRange _,
                     Rel.Sample _,
                     Rel.Sieve _,

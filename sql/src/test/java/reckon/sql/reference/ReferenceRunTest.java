@@ -36,7 +36,7 @@ class ReferenceRunTest {
         Path expected = run("expected", """
                 CREATE TABLE t(k, v, filename, n) AS
                 VALUES ('a', 2::BIGINT, 'in.csv', 42::BIGINT), ('a', 3, 'in.csv', 43), ('b', 1, 'in.csv', 1)""");
-        assertThat(OutputComparison.of(expected, out)).hasToString("equal: 1 tables");
+        assertThat(OutputComparison.of(expected, out)).hasToString("equal: 1 table");
     }
 
     @Test
@@ -75,7 +75,7 @@ class ReferenceRunTest {
         assertThat(OutputComparison.of(expected, actual).differences())
                 .containsExactly(
                         "gone: on one side only",
-                        "repeats: 1 rows missing, 1 rows extra",
+                        "repeats: 1 row missing, 1 row extra",
                         "retyped: has [a BIGINT], not [a INTEGER]");
         assertThat(OutputComparison.of(input, input).differences()).containsExactly("no tables to compare");
     }
@@ -106,7 +106,7 @@ class ReferenceRunTest {
                 onlyFile(expected),
                 Files.createDirectory(actual.resolve("t/late")).resolve("b.parquet"));
         assertThat(OutputComparison.of(expected, actual).differences())
-                .containsExactly("t: 0 rows missing, 1 rows extra");
+                .containsExactly("t: 0 rows missing, 1 row extra");
     }
 
     private static Path onlyFile(Path outputs) {

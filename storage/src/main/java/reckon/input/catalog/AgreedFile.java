@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +38,8 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
      * @param machines the name of each survey's site, or none for one shared site
      */
     public static List<AgreedFile> of(List<Survey> surveys, List<String> machines) {
-        Map<String, Holders> files = new HashMap<>();
+        // Each survey is sorted, so in this order little is left to sort.
+        Map<String, Holders> files = new LinkedHashMap<>();
         Map<Layout, Layout> shared = new HashMap<>();
         for (int site = 0; site < surveys.size(); site++) {
             // Sizes and votes differ from site to site, and would keep equal layouts from being stored once.
@@ -61,6 +63,9 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
     /** Throws the failure of a wanted file, unless only one copy is out of reach and another is not. */
     public static void requireReadable(
             List<AgreedFile> files, List<Survey> surveys, List<String> machines, Predicate<String> wanted) {
+        if (surveys.stream().allMatch(survey -> survey.unreadable().isEmpty())) {
+            return;
+        }
         Set<String> readable = files.stream().map(file -> file.file.path()).collect(Collectors.toSet());
         for (int site = 0; site < surveys.size(); site++) {
             for (Unreadable copy : surveys.get(site).unreadable()) {

@@ -3,12 +3,8 @@ package reckon.input.catalog;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +13,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import reckon.input.Database;
 import reckon.input.Parallel;
 import reckon.input.csv.CsvSource;
-import reckon.input.csv.TextReason;
 import reckon.input.pin.Pins;
 import reckon.input.scan.Sampling;
 import reckon.input.site.InputSite;
@@ -33,17 +31,16 @@ import reckon.input.site.Layout;
 import reckon.input.site.Machines;
 import reckon.input.site.RemoteSite;
 import reckon.input.store.Glob;
-import reckon.input.store.Scratch;
 import reckon.input.table.TableSource;
 import reckon.input.table.Tables;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
-import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.Spellings;
+import reckon.warehouse.Warehouse;
 
 /** Pins the input of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
 public final class Catalog implements AutoCloseable {
@@ -51,25 +48,29 @@ public final class Catalog implements AutoCloseable {
     private final InputSite shared;
     private final String input;
     private final String warehouse;
-    private final Database database = new Database(List.of());
+    private final Surveys surveying;
+    private final Database database = Database.borrowed();
     private final Map<SourceSpec, Source> pinned = new HashMap<>();
-    private final Map<SurveyRequest, SortedMap<String, Survey>> surveyed = new HashMap<>();
+    private final Map<SourceSpec, List<String>> folders = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
+    private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
-    private final Map<SourceSpec, Map<String, TextOrders.Reason>> numbersAsText = new HashMap<>();
-    private final Map<SourceSpec, List<AgreedFile>> delivered = new HashMap<>();
-    private final List<Path> samples = new ArrayList<>();
-    private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
+    private final Map<SourceSpec, List<AgreedFile>> delivered = new ConcurrentHashMap<>();
+    private EarlierRuns published = (_, _) -> List.of();
+    private final Map<SourceSpec, Source> outlines = new HashMap<>();
     private final Map<SourceSpec, TableSource> opened = new HashMap<>();
     private Optional<Tables> tables = Optional.empty();
     private Predicate<String> wanted = _ -> true;
-    private Optional<Disputes> disputes = Optional.empty();
+    private BiPredicate<String, String> mayHold = (_, _) -> true;
+    private Supplier<Collection<String>> earlierInput = List::of;
+    private Optional<Future<Disputes>> disputes = Optional.empty();
 
     private Catalog(Machines machines, InputSite shared, String input, String warehouse) {
         this.machines = machines;
         this.shared = shared;
         this.input = input;
         this.warehouse = warehouse;
+        this.surveying = new Surveys(machines, shared);
     }
 
     /** For input that every worker can read. */
@@ -95,9 +96,8 @@ public final class Catalog implements AutoCloseable {
         return new Catalog(new Machines(machines, expectedFiles), shared, input, warehouse);
     }
 
-    /** Says which files each source under {@code published/} has. The warehouse is never listed. */
-    public synchronized void show(Function<SourceSpec, List<PublishedFile>> files) {
-        published = files;
+    public synchronized void show(EarlierRuns runs) {
+        published = runs;
     }
 
     /** Leaves out the files of the input whose paths fail the test, as those that came after a run's first plan. */
@@ -105,44 +105,145 @@ public final class Catalog implements AutoCloseable {
         wanted = paths;
     }
 
+    /** Leaves out the copies whose machine and path fail the test, as those that a run's first plan did not pin. */
+    public synchronized void keepToCopies(BiPredicate<String, String> test) {
+        mayHold = test;
+    }
+
     public synchronized void readTablesWith(Tables reader) {
         tables = Optional.of(reader);
     }
 
-    /** Shares with other admissions which copies were seen to differ. */
-    public synchronized void remember(Disputes known) {
-        disputes = Optional.of(known);
+    /** Tells which files the key's run has pinned, if it has one. */
+    public synchronized void recall(Supplier<Collection<String>> paths) {
+        earlierInput = paths;
     }
 
-    /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
+    public synchronized Supplier<Collection<String>> earlierInput() {
+        return earlierInput;
+    }
+
+    /** Shares with other admissions which copies were seen to differ. Their record is fetched beside the survey. */
+    public synchronized void remember(Disputes known) {
+        if (machines.count() > 0) {
+            disputes = Optional.of(Parallel.start("disputes", () -> {
+                known.recall();
+                return known;
+            }));
+        }
+    }
+
+    /** Surveys sources that are about to be pinned side by side, so that only the slowest is waited for. */
     public synchronized void foresee(List<SourceSpec> specs) {
         List<SurveyRequest> requests = specs.stream()
-                .filter(spec -> isOnMachines(spec) && !spec.listsRejects() && !spec.isTable())
+                .filter(spec -> !spec.published() && !spec.listsRejects() && !spec.isTable())
                 .distinct()
-                .map(spec -> new SurveyRequest(input, spec))
+                .map(spec -> new SurveyRequest(input, spec).within(folders.get(spec)))
                 .toList();
+        List<SurveyRequest> ofMachines = Lists.filter(requests, request -> isOnMachines(request.spec()));
+        Lists.filter(requests, request -> !isOnMachines(request.spec())).forEach(surveying::begin);
+        if (!ofMachines.isEmpty()) {
+            surveying.beginRound(ofMachines);
+        }
+    }
+
+    /** The columns of a foreseen source's first file, and no file. Empty unless they are known sooner than those of all. */
+    public Optional<Source> preview(SourceSpec spec) {
         try {
-            if (!requests.isEmpty()) {
-                surveyed.putAll(machines.survey(requests));
-            }
-        } catch (ReckonException e) {
-            // Pinning meets it again, and then it is known which source it concerns.
+            return surveying
+                    .ofFirstFile(spec)
+                    .filter(first -> first.files().stream().anyMatch(file -> file.rows() > 0))
+                    .map(first -> {
+                        ReadOptions options = new ReadOptions(spec, database);
+                        List<AgreedFile> files = AgreedFile.of(List.of(first), List.of());
+                        List<Source.Field> fields = SharedFields.of(
+                                spec.format(), files, List.of(first), HivePartitions.fieldsOf(files, options), options);
+                        return new Source(spec, fields, List.of(), new TreeMap<>());
+                    });
+        } catch (ReckonException pinningWillTell) {
+            return Optional.empty();
+        }
+    }
+
+    /** As {@link #pin(SourceSpec)}, but others can be pinned while it waits. */
+    public Source pinOnceSurveyed(SourceSpec spec) {
+        var _ = begunOf(spec).map(Parallel::await);
+        return pin(spec);
+    }
+
+    private synchronized Optional<Future<Survey>> begunOf(SourceSpec spec) {
+        return surveying.begun(new SurveyRequest(input, spec).within(folders.get(spec)));
+    }
+
+    /** Empty if all of its files are to be listed, whatever rows are wanted. */
+    public Optional<KeyFolders> keyFoldersOf(SourceSpec spec) {
+        return Optional.of(spec)
+                .filter(_ -> !isOnMachines(spec) && KeyFolders.mayHave(spec))
+                .map(_ -> new KeyFolders(shared, input, spec));
+    }
+
+    /** The source as it would be with this file alone. Nothing is pinned. */
+    public Source example(SourceSpec spec, String path) {
+        try (Catalog apart = shared(shared, input, warehouse)) {
+            Source alone = apart.pin(new SourceSpec(spec.format(), List.of(Glob.escape(path)), spec.options(), false));
+            return new Source(spec, alone.fields(), alone.files(), alone.dialect());
+        }
+    }
+
+    /** Whether a source with all these folders would have its keys in these types. */
+    public boolean keepsTypes(SourceSpec spec, List<Source.Field> keys, List<String> all) {
+        return HivePartitions.keepsTypes(keys, all, new ReadOptions(spec, database));
+    }
+
+    /** Before the source is foreseen or pinned. */
+    public synchronized void keepToFolders(SourceSpec spec, List<String> some) {
+        folders.put(spec, some);
+    }
+
+    /** Forgets what was pinned of only some folders. */
+    public synchronized void takeAllFolders(SourceSpec spec) {
+        if (folders.remove(spec) != null) {
+            pinned.remove(spec);
         }
     }
 
     /** How long the machines took for the first survey, in words. Empty if there was none. */
     public synchronized String account() {
+        surveying.finishRound();
         return machines.account();
     }
 
-    /** A table's columns alone. Its files are to be pinned once it is known which of its rows are wanted. */
+    /** The columns of a table, or of earlier runs. Its files are to be pinned once it is known which of its rows are wanted. */
     public synchronized Source outline(SourceSpec table) {
-        return open(table).outline();
+        return table.published()
+                ? outlines.computeIfAbsent(
+                        table,
+                        _ -> published
+                                .claimsOf(table)
+                                .orElseGet(() -> earlierRuns().outline(table, published)))
+                : open(table).outline();
     }
 
     /** Leaves out files of the table that have no passing row. */
     public synchronized Source pin(SourceSpec table, Expr filter) {
-        return pinned.computeIfAbsent(table, _ -> open(table).pin(filter));
+        return pinned.computeIfAbsent(
+                table,
+                _ -> table.published()
+                        ? admitPublished(table, filter)
+                        : open(table).pin(filter));
+    }
+
+    private Source admitPublished(SourceSpec spec, Expr filter) {
+        if (spec.readsClaims()) {
+            return outline(spec);
+        }
+        PublishedSources.Pinned found = earlierRuns().narrowed(outline(spec), published, filter);
+        examples.put(spec, found.examples());
+        return found.source();
+    }
+
+    private PublishedSources earlierRuns() {
+        return new PublishedSources(warehouse, shared, database);
     }
 
     private TableSource open(SourceSpec table) {
@@ -155,7 +256,7 @@ public final class Catalog implements AutoCloseable {
     }
 
     public synchronized Source pin(SourceSpec spec) {
-        if (spec.isTable()) {
+        if (spec.isTable() || spec.published()) {
             return pin(spec, Expr.Literal.TRUE);
         }
         if (spec.listsRejects()) {
@@ -170,102 +271,26 @@ public final class Catalog implements AutoCloseable {
     }
 
     /**
-     * Refuses a pipeline that would read a file twice, or take a column for something else than the files hold.
+     * Refuses a pipeline that would take a column for something else than the files hold.
      *
      * @param read its sources, with only the fields that it reads
-     * @param listed whether the run names the files that a source has
      * @return the pipeline, whose scans also watch the values that could show such a mistake
      */
-    public synchronized Pipeline check(
-            Pipeline pipeline, List<Source> read, InputFiles files, Predicate<Source> listed) {
+    public synchronized Pipeline check(Pipeline pipeline, List<Source> read) {
         for (Source source : read) {
-            refuseCopies(source, listed.test(source), files);
             Conflicts.refuseColumns(
                     examples.getOrDefault(source.spec(), List.of()),
                     Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
         }
-        if (numbersAsText.values().stream().anyMatch(columns -> !columns.isEmpty())) {
-            new TextOrders((source, column) -> Optional.ofNullable(numbersAsText
-                            .getOrDefault(pipeline.sources().get(source).spec(), Map.of())
-                            .get(column)))
-                    .refuseIn(pipeline);
-        }
-        return withSpellings(pipeline, read);
+        return doubts.check(pipeline, read);
     }
 
-    /** Adds the fields of {@link Spellings}. How a statement that runs whole uses a column is not known, so any may hold codes. */
-    private Pipeline withSpellings(Pipeline pipeline, List<Source> read) {
-        Map<SourceSpec, Set<String>> onlyGrouped = watch(pipeline);
-        boolean anyRunsWhole = pipeline.steps().stream()
-                .flatMap(step -> step.body().operators())
-                .anyMatch(rel ->
-                        rel instanceof Rel.Opaque whole && !whole.tables().isEmpty());
-        List<Source> sources = new ArrayList<>(pipeline.sources());
-        for (int index = 0; index < sources.size(); index++) {
-            SourceSpec spec = sources.get(index).spec();
-            CsvAdmission files = csv.get(spec);
-            if (files == null || (!anyRunsWhole && !onlyGrouped.containsKey(spec))) {
-                continue;
-            }
-            Set<String> numbers = new HashSet<>();
-            files.files().forEach(file -> numbers.addAll(CsvSource.detectedNumbers(file.layout())));
-            Set<String> whole = new HashSet<>();
-            List<Source.Field> fields = new ArrayList<>(sources.get(index).fields());
-            for (Source.Field field : read.get(index).fields()) {
-                String key = Layout.keyOf(field.name());
-                if (numbers.contains(key) && TextOrders.reachesWholeStatement(pipeline, index, field.name())) {
-                    whole.add(key);
-                    fields.add(Spellings.fieldFor(field));
-                } else if (numbers.contains(key)
-                        && onlyGrouped.getOrDefault(spec, Set.of()).contains(key)) {
-                    fields.add(Spellings.fieldFor(field));
-                }
-            }
-            Source marked = Pins.with(pin(spec), layout -> CsvSource.forWholeStatement(layout, whole));
-            sources.set(index, new Source(spec, fields, marked.files(), marked.dialect()));
-            pinned.put(spec, sources.get(index));
-        }
-        return pipeline.withSources(sources);
-    }
-
-    /** Pins anew the sources whose values are to be held against the sample's. Returns for each the keys of those columns that meet no others. */
-    private Map<SourceSpec, Set<String>> watch(Pipeline pipeline) {
-        if (csv.values().stream().allMatch(source -> source.openColumns().isEmpty())) {
-            return Map.of();
-        }
-        Map<SourceSpec, Map<String, List<String>>> watched = new HashMap<>();
-        record Open(SourceSpec spec, String key, List<String> fractions) {}
-        IdentityHashMap<TextOrders.Reason, Open> open = new IdentityHashMap<>();
-        TextOrders uses = new TextOrders((source, column) -> {
-            SourceSpec spec = pipeline.sources().get(source).spec();
-            return Optional.ofNullable(csv.get(spec))
-                    .map(files -> files.openColumns().get(column))
-                    .map(fractions -> {
-                        var reason = new TextOrders.Reason(
-                                column, fractions.isEmpty() ? TextOrders.Doubt.NUMBERS : TextOrders.Doubt.CODES);
-                        open.put(reason, new Open(spec, Layout.keyOf(column), fractions));
-                        return reason;
-                    });
-        });
-        uses.walk(pipeline, (reason, _) -> {
-            Open column = Objects.requireNonNull(open.get(reason));
-            watched.computeIfAbsent(column.spec(), _ -> new HashMap<>()).put(column.key(), column.fractions());
-        });
-        Map<SourceSpec, Set<String>> bySource = new HashMap<>();
-        watched.forEach((spec, columns) -> {
-            Set<String> onlyGrouped = new HashSet<>(columns.keySet());
-            open.forEach((reason, column) -> {
-                if (column.spec().equals(spec) && uses.meetsOtherValues(reason)) {
-                    onlyGrouped.remove(column.key());
-                }
-            });
-            pinned.put(spec, Pins.with(pin(spec), layout -> CsvSource.watching(layout, columns, onlyGrouped)));
-            bySource.put(spec, onlyGrouped);
-        });
-        return bySource;
-    }
-
-    public synchronized void refuseCopies(Source source, boolean listed, InputFiles files) {
+    /**
+     * Refuses a source that would read a file twice.
+     *
+     * @param listed whether the run names the files that it has
+     */
+    public void refuseCopies(Source source, boolean listed, InputFiles files) {
         Pins pins = new Pins(source);
         Copies.refuse(
                 delivered.getOrDefault(source.spec(), List.of()),
@@ -289,93 +314,81 @@ public final class Catalog implements AutoCloseable {
 
     private Source admit(SourceSpec spec) {
         ReadOptions options = new ReadOptions(spec, database);
-        List<PublishedFile> named = spec.published()
-                ? published.apply(spec).stream()
-                        .distinct()
-                        .sorted(Comparator.comparing(PublishedFile::path))
-                        .toList()
-                : List.of();
-        SurveyRequest request = new SurveyRequest(rootOf(spec), spec, named);
-        SortedMap<String, Survey> byMachine = isOnMachines(spec) ? surveysOf(request) : new TreeMap<>();
-        disputes.filter(_ -> isOnMachines(spec)).ifPresent(known -> known.check(input, byMachine));
+        SurveyRequest request = new SurveyRequest(input, spec);
+        SortedMap<String, Survey> byMachine = isOnMachines(spec) ? copiesFor(request) : new TreeMap<>();
+        disputes.filter(_ -> isOnMachines(spec)).map(Parallel::await).ifPresent(known -> known.check(input, byMachine));
         List<String> holders = List.copyOf(byMachine.keySet());
-        List<Survey> surveys = isOnMachines(spec) ? List.copyOf(byMachine.values()) : List.of(shared.survey(request));
+        List<Survey> surveys = isOnMachines(spec)
+                ? List.copyOf(byMachine.values())
+                : List.of(surveying.ofShared(request.within(folders.get(spec))));
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
-        AgreedFile.requireReadable(found, surveys, holders, spec.published() ? _ -> true : wanted);
-        List<AgreedFile> files =
-                spec.published() ? PublishedFile.among(found, named) : matches(Glob.allOf(spec), found);
-        if (files.isEmpty()) {
-            return new Source(
-                    spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
-        }
-        if (!spec.published()) {
-            Copies.refusePacked(files);
-            HivePartitions.refuseHiddenKeys(files, spec);
-            delivered.put(spec, files);
-        }
+        AgreedFile.requireReadable(found, surveys, holders, wanted);
+        List<AgreedFile> files = matches(Glob.allOf(spec), found);
+        Copies.refusePacked(files);
+        HivePartitions.refuseHiddenKeys(files, spec);
+        delivered.put(spec, files);
         examples.put(
                 spec,
                 AgreedFile.examples(files).stream().filter(AgreedFile::hasRows).toList());
-        List<AgreedFile> keyed =
-                files.stream().anyMatch(AgreedFile::hasRows) ? Lists.filter(files, AgreedFile::hasRows) : files;
+        List<AgreedFile> keyed = HivePartitions.deciding(files);
         List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
-        Map<String, TextOrders.Reason> misleading = new HashMap<>();
-        HivePartitions.numbersAsText(keyed, partitions, options)
-                .forEach((key, sentence) ->
-                        misleading.put(key, new TextOrders.Reason(sentence, TextOrders.Doubt.NUMBERS)));
-        numbersAsText.put(spec, misleading);
+        doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);
             csv.put(spec, admission);
-            admission.reasonsForText().forEach((column, reason) -> {
-                boolean respelt = reason.content() == TextReason.Content.OTHER_SPELLING;
-                if (respelt || reason.content() == TextReason.Content.VALUES) {
-                    misleading.put(
-                            column,
-                            new TextOrders.Reason(
-                                    reason.sentence(column) + CsvHints.ADVICE,
-                                    respelt ? TextOrders.Doubt.OTHER_SPELLING : TextOrders.Doubt.NUMBERS));
-                }
-            });
-            admission
-                    .possibleCodes()
-                    .forEach((column, sentence) ->
-                            misleading.put(column, new TextOrders.Reason(sentence, TextOrders.Doubt.CODES)));
+            doubts.noteColumns(spec, admission);
             CsvHints.keep(admission, dialect);
             files = admission.files();
-        }
-        if (spec.published()) {
-            Pins.keepChecksums(named, dialect);
         }
         dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
         return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
     }
 
-    private boolean isOnMachines(SourceSpec spec) {
-        return machines.count() > 0 && !spec.published();
+    private SortedMap<String, Survey> copiesFor(SurveyRequest request) {
+        SortedMap<String, Survey> byMachine = new TreeMap<>();
+        surveying.ofMachines(request).forEach((machine, all) -> {
+            var files = Lists.filter(all.files(), file -> mayHold.test(machine, file.path()));
+            var unreadable = Lists.filter(all.unreadable(), copy -> mayHold.test(machine, copy.path()));
+            if (!files.isEmpty() || all.files().isEmpty()) {
+                byMachine.put(machine, new Survey(files, all.layouts(), unreadable));
+            }
+        });
+        return byMachine;
     }
 
-    private SortedMap<String, Survey> surveysOf(SurveyRequest request) {
-        return surveyed.computeIfAbsent(
-                request, _ -> machines.survey(List.of(request)).get(request));
+    /** Every node can read a mount. */
+    private boolean isOnMachines(SourceSpec spec) {
+        if (machines.count() == 0 || spec.published()) {
+            return false;
+        }
+        int mounted = Lists.filter(spec.globs(), Mounts.of(input)::has).size();
+        if (mounted > 0 && mounted < spec.globs().size()) {
+            throw new ReckonException(
+                    USAGE,
+                    "Of " + spec.globs()
+                            + ", some are mounted and some on the workers' own disks. Read them apart, and add UNION ALL.");
+        }
+        return mounted == 0;
     }
 
     private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> found) {
         List<AgreedFile> files =
                 found.stream().filter(file -> wanted.test(file.file().path())).toList();
         for (Glob glob : globs) {
-
             if (found.stream()
                             .noneMatch(file -> globs.size() == 1
                                     || glob.matches(file.file().path()))
                     || files.isEmpty()) {
-                String where = machines.count() == 0 ? "" : " on any of the " + machines.count() + " machines";
+                Mounts mounts = Mounts.of(input);
+                String where = machines.count() == 0 || mounts.has(glob.prefix())
+                        ? ""
+                        : " on any of the " + machines.count() + " machines";
                 throw new ReckonException(
                         USAGE,
-                        "No file matches '" + glob + "' under " + input + where
+                        "No file matches '" + glob + "' under " + mounts + where
                                 + ". Names that start with . or _ are skipped unless the path spells them out.",
                         new NoSuchFileException(input));
             }
@@ -383,22 +396,27 @@ public final class Catalog implements AutoCloseable {
         return Copies.withoutLinked(files);
     }
 
-    /**
-     * Local Parquet files with the source's fields and a few thousand of its rows, always the same ones. They last
-     * until this catalog is closed.
-     */
-    public List<Path> sample(Source source) {
-        List<SampleRequest> requests = Sampling.requests(rootOf(source.spec()), source, sources());
-        return Parallel.map(requests, Sampling.PLACES, request -> {
-            InputSite.Sample sample = isOnMachines(source.spec())
-                    ? machines.sample(request, requests.indexOf(request))
-                    : shared.sample(request);
-            Path path = Scratch.write(Scratch.newPath(".parquet"), sample.parquet());
-            synchronized (samples) {
-                samples.add(path);
+    /** The source's fields in a few thousand of its rows, always the same ones. */
+    public List<InputSite.Sample> sample(Source source) {
+        try {
+            return samplesOf(source);
+        } catch (ReckonException e) {
+            // The scan of a published file says what has become of it, and whose it is.
+            if (!source.spec().published() || e.kind().isTransient()) {
+                throw e;
             }
-            return path;
-        });
+            return List.of();
+        }
+    }
+
+    private List<InputSite.Sample> samplesOf(Source source) {
+        List<SampleRequest> requests = Sampling.requests(rootOf(source.spec()), source, sources());
+        return Parallel.map(
+                requests,
+                Sampling.PLACES,
+                request -> isOnMachines(source.spec())
+                        ? machines.sample(request, requests.indexOf(request))
+                        : shared.sample(request));
     }
 
     private synchronized int sources() {
@@ -406,15 +424,12 @@ public final class Catalog implements AutoCloseable {
     }
 
     private String rootOf(SourceSpec spec) {
-        return spec.published() ? warehouse : input;
+        return spec.published() ? Warehouse.rootOf(spec, warehouse) : input;
     }
 
     @Override
     public void close() {
+        surveying.close();
         database.close();
-        synchronized (samples) {
-            samples.forEach(Scratch::delete);
-            samples.clear();
-        }
     }
 }

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.input.catalog.CopyNames.Pair;
@@ -28,8 +27,6 @@ import reckon.plan.SourceSpec.Format;
  * keys are other rows.
  */
 public final class Copies {
-    private static final Pattern PACKED = Pattern.compile("(?i)\\.(gz|zst)\\z");
-
     /** Nearly all files that differ do so within their first bytes. */
     private static final long START_BYTES = 16 << 10;
 
@@ -41,11 +38,15 @@ public final class Copies {
     private Copies() {}
 
     static boolean isPacked(String path) {
-        return PACKED.matcher(path).find();
+        return unpacked(path).length() < path.length();
     }
 
     public static String unpacked(String path) {
-        return PACKED.matcher(path).replaceFirst("");
+        int dot = path.lastIndexOf('.');
+        String ending = path.substring(dot + 1);
+        return dot >= 0 && (ending.equalsIgnoreCase("gz") || ending.equalsIgnoreCase("zst"))
+                ? path.substring(0, dot)
+                : path;
     }
 
     /** Keeps of the paths to one file its own, or else the first. Links that may each stand for a delivery are refused. */

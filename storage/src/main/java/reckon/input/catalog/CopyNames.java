@@ -20,13 +20,18 @@ final class CopyNames {
     private static final Pattern MARK = Pattern.compile(
             "(?i)(?<=^|/)copy of |( ?\\(\\d+\\)|[- _]+(copy|kopie|copie)( \\d+)?| \\([^/)]*\\bcopy\\b[^/)]*\\))+(?=[./]|$)");
 
-    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}]+|\\p{N}+");
     private static final int MOST_ADDED_WORDS = 8;
 
     /** Of the files that differ only in their marks, each is compared with so many that are most like it. */
     private static final int MOST_NEIGHBOURS = 16;
 
     record Pair(PinnedFile original, PinnedFile copy) {}
+
+    private enum Symbol {
+        LETTER,
+        DIGIT,
+        OTHER
+    }
 
     private CopyNames() {}
 
@@ -38,15 +43,17 @@ final class CopyNames {
         for (PinnedFile file : files) {
             List<String> words = wordsOf(file.path());
             lengths.set(words.size());
-            byWords.computeIfAbsent(String.join(" ", words), _ -> new ArrayList<>())
-                    .add(file);
-            byUnmarkedWords
-                    .computeIfAbsent(
-                            String.join(" ", wordsOf(MARK.matcher(file.path()).replaceAll(""))), _ -> new ArrayList<>())
-                    .add(file);
+            String name = String.join(" ", words);
+            // Every mark has one of these.
+            boolean mayBeMarked = file.path().contains("(") || name.contains("copy") || name.contains("opie");
+            String unmarked = mayBeMarked
+                    ? String.join(" ", wordsOf(MARK.matcher(file.path()).replaceAll("")))
+                    : name;
+            byWords.computeIfAbsent(name, _ -> new ArrayList<>()).add(file);
+            byUnmarkedWords.computeIfAbsent(unmarked, _ -> new ArrayList<>()).add(file);
         }
         Set<Pair> pairs = new LinkedHashSet<>();
-        for (PinnedFile file : files) {
+        for (PinnedFile file : lengths.cardinality() > 1 ? files : List.<PinnedFile>of()) {
             List<String> words = wordsOf(file.path());
             for (int added = 1; added <= Math.min(MOST_ADDED_WORDS, words.size()); added++) {
                 for (int at = 0; lengths.get(words.size() - added) && at + added <= words.size(); at++) {
@@ -58,7 +65,9 @@ final class CopyNames {
                 }
             }
         }
-        byUnmarkedWords.values().forEach(family -> addNeighbours(family, pairs));
+        byUnmarkedWords.values().stream()
+                .filter(family -> family.size() > 1)
+                .forEach(family -> addNeighbours(family, pairs));
         return List.copyOf(pairs);
     }
 
@@ -72,10 +81,28 @@ final class CopyNames {
         }
     }
 
+    /** The runs of letters, and those of digits. */
     private static List<String> wordsOf(String path) {
-        return WORD.matcher(Copies.unpacked(path).toLowerCase(Locale.ROOT))
-                .results()
-                .map(match -> match.group())
-                .toList();
+        String text = Copies.unpacked(path).toLowerCase(Locale.ROOT);
+        List<String> words = new ArrayList<>();
+        for (int start = 0, end = 0; start < text.length(); start = end) {
+            Symbol kind = kindOf(text.codePointAt(start));
+            while (end < text.length() && kindOf(text.codePointAt(end)) == kind) {
+                end += Character.charCount(text.codePointAt(end));
+            }
+            if (kind != Symbol.OTHER) {
+                words.add(text.substring(start, end));
+            }
+        }
+        return words;
+    }
+
+    private static Symbol kindOf(int symbol) {
+        return switch (Character.getType(symbol)) {
+            case Character.DECIMAL_DIGIT_NUMBER, Character.LETTER_NUMBER, Character.OTHER_NUMBER -> Symbol.DIGIT;
+            case Character.NON_SPACING_MARK, Character.COMBINING_SPACING_MARK, Character.ENCLOSING_MARK ->
+                Symbol.LETTER;
+            default -> Character.isLetter(symbol) ? Symbol.LETTER : Symbol.OTHER;
+        };
     }
 }

@@ -9,16 +9,17 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.site.Inspection;
+import reckon.input.site.SpreadSite;
 import reckon.input.store.Glob;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Lists;
@@ -28,7 +29,6 @@ import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec;
 import reckon.plan.night.InputRecord;
-import reckon.s3.S3Address;
 
 /** Checks that one run's input is all there: as its list of expected files says, and no longer being written. */
 public final class Delivery {
@@ -80,7 +80,11 @@ public final class Delivery {
     }
 
     public void requireAsListed(List<Source> sources) {
-        InputRecord.pinnedFiles(sources).forEach((path, file) -> found.put(path, file.bytes()));
+        if (expected.isEmpty()) {
+            return;
+        }
+        SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
+        pinned.forEach((path, file) -> found.put(path, file.bytes()));
         List<String> faults = shortcomings();
         sources.stream()
                 .filter(this::isListed)
@@ -89,12 +93,12 @@ public final class Delivery {
                 .filter(path -> !expected.containsKey(path))
                 .distinct()
                 .forEach(path -> faults.add(path + " is not in the list"));
-        Set<String> read = InputRecord.pinnedFiles(sources).keySet();
+
         List<Glob> globs = sources.stream()
                 .flatMap(source -> globsOf(source.spec()).stream())
                 .toList();
         expected.keySet().stream()
-                .filter(path -> !read.contains(path))
+                .filter(path -> !pinned.containsKey(path))
                 .forEach(path -> globs.stream()
                         .filter(glob -> glob.nearlyMatches(path))
                         .findFirst()
@@ -102,7 +106,7 @@ public final class Delivery {
                                 faults.add(path + " would not be read, since '" + glob + "' does not match it")));
 
         refuse(faults);
-        refuse(comparison.compare(InputRecord.pinnedFiles(sources), found));
+        refuse(comparison.compare(pinned, found));
     }
 
     /** After {@link #requireAsListed}: without the copies whose listed checksum could not be compared. */
@@ -127,7 +131,8 @@ public final class Delivery {
      * @param onWait is told what it waits for
      */
     public void awaitWriters(List<Source> sources, Consumer<String> onWait) {
-        Map<PinnedFile, Long> recent = mayStillGrow(sources);
+        Map<PinnedFile, Long> unlisted = mayStillGrow(sources);
+        Map<PinnedFile, Long> recent = new LinkedHashMap<>(unlisted);
         recent.keySet().removeIf(file -> quietLeft(file, recent.getOrDefault(file, 0L)) <= 0);
         recent.keySet().stream()
                 .findFirst()
@@ -140,7 +145,10 @@ public final class Delivery {
         } catch (InterruptedException e) {
             throw Parallel.interrupted(e);
         }
-        requireSizes(recent.keySet());
+        // The commit may have to do without some copies of a file, so their writers are looked for while all are here.
+        requireSizes(unlisted.keySet().stream()
+                .filter(file -> recent.containsKey(file) || file.holders().size() > 1)
+                .toList());
     }
 
     /** Before the commit. A slow writer may have gone on after its file was read. */
@@ -153,12 +161,12 @@ public final class Delivery {
         Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
         for (Source source : sources) {
             if (source.spec().format() == SourceSpec.Format.CSV
-                    && !source.spec().published()
-                    && !S3Address.matches(files.root())) {
-                Map<String, Long> times = InputFiles.writtenMillis(source);
+                    && !source.spec().published()) {
+                Map<String, Long> times = PinnedCopies.writtenMillis(source);
                 for (PinnedFile file : source.files()) {
                     long written = times.getOrDefault(file.path(), 0L);
-                    if (listedBytes(file.path()) == null
+                    if (files.isInAFolder(file.path())
+                            && listedBytes(file.path()) == null
                             && !checksums.containsKey(file.path())
                             && !Copies.isPacked(file.path())) {
                         recent.put(file, written);
@@ -169,32 +177,39 @@ public final class Delivery {
         return recent;
     }
 
-    private void requireSizes(Set<PinnedFile> pinned) {
-        Map<String, Collection<String>> holders = new HashMap<>();
-        pinned.forEach(file -> holders.put(file.path(), file.holders()));
-        Map<String, Inspection.Found> now =
-                files.look(holders.keySet(), path -> holders.getOrDefault(path, List.of()), true);
+    /**
+     * Only a pinned copy tells whether a file is finished: any other may have been taken while its writer stalled. One
+     * must be seen, and all that are seen must agree.
+     */
+    private void requireSizes(Collection<PinnedFile> pinned) {
+        Map<String, List<Inspection.Found>> copies = files.lookForWriters(pinned);
+        pinned.forEach(file -> copies.getOrDefault(file.path(), List.of()).forEach(copy -> requireAtRest(file, copy)));
         for (PinnedFile file : pinned) {
-            Inspection.Found copy = now.get(file.path());
-            if (copy == null && !file.holders().isEmpty()) {
+            if (!copies.containsKey(file.path()) && !file.holders().isEmpty()) {
+                boolean isOneAway = file.holders().stream()
+                        .map(holder -> files.machines().get(holder))
+                        .anyMatch(machine -> machine == null || !machine.sendsHeartbeats());
                 throw new ReckonException(
                         ReckonException.Kind.TRANSIENT,
-                        "No machine with " + file.path()
-                                + " answers, so it may have grown. --expect with its size needs no such look.");
+                        "No machine with %s answers, so it may have grown; it is on %s. --expect with its size needs no such look."
+                                .formatted(file.path(), String.join(", ", file.holders())),
+                        isOneAway ? new SpreadSite.Silence() : null);
             }
-            long bytes = copy == null ? file.bytes() : copy.bytes();
-            if (bytes != file.bytes()) {
-                throw new ReckonException(
-                        DATA,
-                        "%s is still being written: it went from %d to %d bytes. Repeat the command when it is complete."
-                                .formatted(file.path(), file.bytes(), bytes));
-            }
-            if (copy != null && copy.beingWritten()) {
-                throw new ReckonException(
-                        DATA,
-                        file.path()
-                                + " is still being written: a process has it open for writing. Repeat the command when that has closed it, or list its size with --expect if it is complete.");
-            }
+        }
+    }
+
+    private static void requireAtRest(PinnedFile file, Inspection.Found copy) {
+        if (copy.bytes() != file.bytes()) {
+            throw new ReckonException(
+                    DATA,
+                    "%s is still being written: it went from %d to %d bytes. Repeat the command when it is complete."
+                            .formatted(file.path(), file.bytes(), copy.bytes()));
+        }
+        if (copy.beingWritten()) {
+            throw new ReckonException(
+                    DATA,
+                    file.path()
+                            + " is still being written: a process has it open for writing. Repeat the command when that has closed it, or list its size with --expect if it is complete.");
         }
     }
 
@@ -225,7 +240,7 @@ public final class Delivery {
         if (!faults.isEmpty()) {
             throw new ReckonException(
                     DATA,
-                    "The input under " + files.root() + " is not as --expect lists it:\n  "
+                    "The input under " + files.mounts() + " is not as --expect lists it:\n  "
                             + String.join("\n  ", faults.subList(0, Math.min(MAX_NAMED, faults.size())))
                             + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""),
                     found.keySet().containsAll(expected.keySet()) ? null : new NoSuchFileException(files.root()));

@@ -54,7 +54,6 @@ public final class Disputes {
 
     /** Notes the copies that differ, and refuses a file that a machine which is now silent has in a later version. It blocks. */
     synchronized void check(String input, SortedMap<String, Survey> surveys) {
-        recall();
         Map<String, SortedMap<String, Copy>> found = new HashMap<>();
         surveys.forEach((machine, survey) -> survey.files()
                 .forEach(file -> found.computeIfAbsent(file.path(), _ -> new TreeMap<>())
@@ -97,8 +96,8 @@ public final class Disputes {
         }
     }
 
-    /** Another coordinator may have led since the last admission. */
-    private void recall() {
+    /** Once before an admission's checks, since another coordinator may have led since the last. It blocks. */
+    synchronized void recall() {
         List<String> names = records.names(PREFIX);
         if (names.isEmpty() || names.getLast().compareTo(storedAs) <= 0) {
             return;

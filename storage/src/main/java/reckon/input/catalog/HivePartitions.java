@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -22,6 +23,7 @@ import reckon.input.text.Exact;
 import reckon.input.text.Spelling;
 import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -48,7 +50,7 @@ public final class HivePartitions {
     /** The keys of a path, each with its value as the folder spells it. */
     public static SortedMap<String, String> keysOf(String path) {
         SortedMap<String, String> values = new TreeMap<>();
-        String[] names = path.split("/");
+        String[] names = path.indexOf('=') < 0 ? new String[0] : path.split("/");
         for (int i = 0; i < names.length - 1; i++) {
             int equals = names[i].indexOf('=');
             if (equals > 0 && equals == names[i].lastIndexOf('=') && !names[i].contains("?")) {
@@ -65,7 +67,7 @@ public final class HivePartitions {
     /** A folder such as {@code _day=1} is a key as in Spark if all files have it. Else it may have been set aside. */
     static void refuseHiddenKeys(List<AgreedFile> files, SourceSpec spec) {
         Map<String, List<String>> holders = new TreeMap<>();
-        for (AgreedFile file : files) {
+        for (AgreedFile file : Lists.filter(files, any -> any.file().path().contains("="))) {
             keysOf(file.file().path()).keySet().stream()
                     .filter(key -> key.startsWith("_"))
                     .forEach(key -> holders.computeIfAbsent(key, _ -> new ArrayList<>())
@@ -101,8 +103,48 @@ public final class HivePartitions {
         return "coalesce(" + reader.cast(Sql.literal(exact.text())) + ", error(" + Sql.literal(refusal) + "))";
     }
 
+    /** What {@link #castOf} takes for a key's value. Empty if that is NULL, or {@link #valueOf} refuses it. */
+    public static Optional<String> exactText(String spelled, Type type) {
+        return Optional.of(spelled)
+                .filter(_ -> !NULLS.contains(spelled) && !spelled.contains("/"))
+                .map(HivePartitions::decode)
+                .filter(text -> !text.contains("\uFFFD"))
+                .flatMap(TextType.of(type, Spelling.PLAIN, true)::read)
+                .map(Exact::text);
+    }
+
+    public static String castOf(String text, Type type) {
+        return TextType.of(type, Spelling.PLAIN, true).cast(text);
+    }
+
+    /** Whether the keys would get these types from the values of all these folders too. */
+    static boolean keepsTypes(List<Source.Field> keys, List<String> folders, ReadOptions options) {
+        SortedMap<String, SortedSet<String>> values = new TreeMap<>();
+        folders.forEach(folder -> KeyFolders.keysOf(folder)
+                .forEach((key, value) ->
+                        values.computeIfAbsent(key, _ -> new TreeSet<>()).add(value)));
+        Set<String> declared = Set.copyOf(Lists.map(options.fields("hive_types"), field -> Layout.keyOf(field.name())));
+        return keys.stream()
+                .filter(key -> values.containsKey(key.name()) && !declared.contains(Layout.keyOf(key.name())))
+                .allMatch(key -> detected(values.getOrDefault(key.name(), new TreeSet<>()), options)
+                        .equals(key.type()));
+    }
+
+    private static Type detected(Set<String> spelled, ReadOptions options) {
+        return new TypeDetection(Spelling.PLAIN, options.flag("hive_types_autocast", true) ? DETECTED : List.of())
+                .typeOf(spelled.stream()
+                        .filter(value -> !NULLS.contains(value))
+                        .map(HivePartitions::decode)
+                        .toList());
+    }
+
     private static String decode(String text) {
         return URLDecoder.decode(NO_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    }
+
+    /** The files whose folders give the keys and their types. Empty ones count only where all are empty. */
+    static List<AgreedFile> deciding(List<AgreedFile> files) {
+        return files.stream().anyMatch(AgreedFile::hasRows) ? Lists.filter(files, AgreedFile::hasRows) : files;
     }
 
     static List<Source.Field> fieldsOf(List<AgreedFile> files, ReadOptions options) {
@@ -162,17 +204,10 @@ public final class HivePartitions {
     private static List<Source.Field> typed(SortedMap<String, SortedSet<String>> values, ReadOptions options) {
         SortedMap<String, Type> declared = new TreeMap<>();
         options.fields("hive_types").forEach(field -> declared.put(Layout.keyOf(field.name()), field.type()));
-        TypeDetection detection =
-                new TypeDetection(Spelling.PLAIN, options.flag("hive_types_autocast", true) ? DETECTED : List.of());
         List<Source.Field> fields = new ArrayList<>();
         values.forEach((key, seen) -> {
             Type type = declared.remove(Layout.keyOf(key));
-            seen.removeAll(NULLS);
-            if (type == null) {
-                type = detection.typeOf(
-                        seen.stream().map(HivePartitions::decode).toList());
-            }
-            fields.add(new Source.Field(key, type, 0));
+            fields.add(new Source.Field(key, type == null ? detected(seen, options) : type, 0));
         });
         if (!declared.isEmpty()) {
             throw new ReckonException(USAGE, "hive_types names " + declared.firstKey() + ", which is no partition.");

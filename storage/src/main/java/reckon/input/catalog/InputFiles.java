@@ -2,8 +2,10 @@ package reckon.input.catalog;
 
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,12 +21,13 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import reckon.input.csv.Unpacked;
 import reckon.input.pin.ETags;
 import reckon.input.pin.Fingerprint;
 import reckon.input.pin.Pins;
+import reckon.input.pin.ReadHash;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
 import reckon.input.site.Inspection.Found;
@@ -32,6 +35,7 @@ import reckon.input.site.Inspection.Wanted;
 import reckon.input.site.RemoteSite;
 import reckon.input.site.Replies;
 import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
@@ -42,70 +46,22 @@ import reckon.s3.S3Address;
 /**
  * Answers questions about single files of a run's input, wherever they lie. Its methods block.
  *
- * @param machines none for input that every worker can read
+ * @param root as in {@link Mounts#root}
+ * @param machines none for input that every worker can read. They have no mount's files.
  */
 public record InputFiles(String root, InputSite shared, SortedMap<String, RemoteSite> machines) {
-    /** When each file was last written, by path. An object of a store is whole once it is there, and has 0. */
-    public static Map<String, Long> writtenMillis(Source source) {
-        Pins pins = new Pins(source);
-        Map<String, Long> times = new HashMap<>();
-        for (int file = 0; file < source.files().size(); file++) {
-            times.put(source.files().get(file).path(), pins.timesOf(file).getFirst());
-        }
-        return times;
-    }
-
-    /** By path, when the copies of each file were written. A small file has none, since its fingerprint says all. */
-    public static Map<String, List<Long>> tellingTimes(Source source) {
-        Pins pins = new Pins(source);
-        Map<String, List<Long>> times = new HashMap<>();
-        for (int file = 0; file < source.files().size(); file++) {
-            PinnedFile pinned = source.files().get(file);
-            times.put(pinned.path(), pinned.bytes() > Fingerprint.WHOLE_BYTES ? pins.timesOf(file) : List.of());
-        }
-        return times;
-    }
-
-    /** Whether two pinnings with equal fingerprints have met the very same copies, untouched in between. */
-    public static boolean haveEqualStamps(List<Source> first, List<Source> second) {
-        List<Optional<String>> stamps = stampsOf(first);
-        return stamps.stream().allMatch(Optional::isPresent) && stamps.equals(stampsOf(second));
-    }
-
-    private static List<Optional<String>> stampsOf(List<Source> sources) {
-        return sources.stream()
-                .filter(source -> !source.spec().published())
-                .map(Pins::stampsOf)
-                .toList();
-    }
-
-    /** Lets scans read copies with other times and ETags. What they read must then be compared with an earlier record. */
-    public static Source withAnyCopy(Source source) {
-        return source.spec().published() ? source : Pins.withAnyCopy(source);
-    }
-
-    /** A file that was written after that time, and of which a fingerprint covers only some parts. */
-    public static Optional<String> largeAndWrittenAfter(Source source, long millis) {
-        Map<String, Long> written = writtenMillis(source);
-        return source.files().stream()
-                .filter(file ->
-                        file.bytes() > Fingerprint.WHOLE_BYTES && written.getOrDefault(file.path(), 0L) > millis)
-                .map(PinnedFile::path)
-                .findFirst();
-    }
+    private static final Duration BETWEEN_CHECKS = Duration.ofMillis(200);
 
     /** Of those that are there. */
     public Map<String, Long> sizesOf(Collection<String> paths) {
-        return look(paths, _ -> machines.keySet(), false).values().stream()
+        return look(paths, _ -> machines.keySet()).values().stream()
                 .collect(Collectors.toMap(Found::path, Found::bytes));
     }
 
-    /** @param mayGrow whether to look for their writers too */
-    public Map<String, Found> look(
-            Collection<String> paths, Function<String, Collection<String>> holders, boolean mayGrow) {
-        List<Wanted> wanted = paths.stream()
-                .map(path -> new Wanted(path, List.of(), "", List.of(), mayGrow, null))
-                .toList();
+    /** By path, the first copy to be found. */
+    public Map<String, Found> look(Collection<String> paths, Function<String, Collection<String>> holders) {
+        List<Wanted> wanted =
+                paths.stream().map(path -> new Wanted(path, List.of())).toList();
         Map<String, Found> files = new HashMap<>();
         ask(
                 wanted,
@@ -116,6 +72,28 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         return files;
     }
 
+    /** By path, each pinned copy on a machine that is up, and whether it is being written. */
+    Map<String, List<Found>> lookForWriters(Collection<PinnedFile> pinned) {
+        SortedMap<String, Collection<String>> holders = new TreeMap<>();
+        pinned.forEach(file -> holders.put(file.path(), file.holders()));
+        Map<String, RemoteSite> unheard = new TreeMap<>(machines);
+        unheard.keySet()
+                .retainAll(holders.values().stream().flatMap(Collection::stream).collect(Collectors.toSet()));
+        Map<String, List<Found>> copies = new HashMap<>();
+        askEach(
+                holders.keySet().stream()
+                        .map(path -> new Wanted(path, List.of(), "", List.of(), true, null))
+                        .toList(),
+                path -> holders.getOrDefault(path, List.of()),
+                false,
+                (machine, found) -> {
+                    unheard.remove(machine);
+                    copies.computeIfAbsent(found.path(), _ -> new ArrayList<>()).add(found);
+                },
+                () -> unheard.values().stream().noneMatch(RemoteSite::sendsHeartbeats));
+        return copies;
+    }
+
     /**
      * A file whose content is not what a run read. Only files that may have changed are read again.
      *
@@ -123,16 +101,21 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
      */
     public Optional<String> changedSince(InputRecord record, SortedMap<String, PinnedFile> pinned) {
         List<Wanted> doubtful = new ArrayList<>();
+        Mounts former = Mounts.of(record.root());
+        Mounts mounts = mounts();
         for (InputRecord.File file : record.files()) {
             String now = Objects.requireNonNull(pinned.get(file.path())).fingerprint();
-            boolean versioned = S3Address.matches(record.root());
-            if (!now.equals(file.fingerprint()) && !versioned && !S3Address.matches(root)) {
+            String place = mounts.placeOf(file.path());
+            String formerPlace = former.placeOf(file.path());
+            boolean versioned = S3Address.matches(formerPlace);
+            if (!now.equals(file.fingerprint()) && !versioned && !S3Address.matches(place)) {
                 return Optional.of(file.path());
             }
             if (!versioned || !now.equals(file.fingerprint())) {
                 // Another bucket may be encrypted otherwise, and then its ETags are of another kind.
                 boolean tells = versioned
-                        && (ETags.partsOf(file.fingerprint()) + ETags.partsOf(now) == 0 || isInBucketOf(record.root()));
+                        && (ETags.partsOf(file.fingerprint()) + ETags.partsOf(now) == 0
+                                || isInBucketOf(place, formerPlace));
                 doubtful.add(new Wanted(file.path(), file.reads(), tells ? file.fingerprint() : "", List.of()));
             }
         }
@@ -148,33 +131,64 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                 doubtful.stream()
                         .filter(file -> !untouched.contains(file.path()))
                         .toList(),
-                pinned);
+                pinned,
+                Map.of());
     }
 
-    private boolean isInBucketOf(String address) {
-        return S3Address.matches(root)
-                && S3Address.parse(root)
+    public Mounts mounts() {
+        return Mounts.of(root);
+    }
+
+    boolean isInAFolder(String path) {
+        return !S3Address.matches(mounts().placeOf(path));
+    }
+
+    private static boolean isInBucketOf(String place, String address) {
+        return S3Address.matches(place)
+                && S3Address.parse(place)
                         .bucket()
                         .equals(S3Address.parse(address).bucket());
     }
 
     /** A file of which a run read parts under several stamps, and no copy has them all. */
     public Optional<String> mixedIn(InputRecord record, SortedMap<String, PinnedFile> pinned) {
-        return withoutACopyAsRead(
-                record.files().stream()
-                        .filter(this::mayBeMixed)
-                        .map(file -> new Wanted(file.path(), file.reads()))
-                        .toList(),
-                pinned);
+        List<Wanted> files = record.files().stream()
+                .filter(this::mayBeMixed)
+                .map(file -> new Wanted(file.path(), file.reads()))
+                .toList();
+        return withoutACopyAsRead(files, pinned, holdersOfMostRead(files, pinned));
+    }
+
+    /**
+     * By path, the machine from whose copy the most was read, which has the least to read again. After a narrow scan and a
+     * wide one on different copies, any other would read the whole file.
+     */
+    private Map<String, String> holdersOfMostRead(List<Wanted> files, SortedMap<String, PinnedFile> pinned) {
+        Map<String, String> holders = new HashMap<>();
+        askEach(
+                machines.isEmpty() ? List.of() : Lists.map(files, InputFiles::ofMostReadCopy),
+                path -> Objects.requireNonNull(pinned.get(path)).holders(),
+                false,
+                (machine, found) -> holders.compute(found.path(), (_, known) -> found.asRead() ? machine : known),
+                () -> holders.size() == files.size());
+        return holders;
+    }
+
+    private static Wanted ofMostReadCopy(Wanted file) {
+        return file.reads().stream()
+                .collect(Collectors.groupingBy(FileRead::stamp, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .max(Comparator.comparingLong(
+                        reads -> reads.stream().mapToLong(ReadHash::bytesOf).sum()))
+                .map(reads -> new Wanted(file.path(), reads))
+                .orElse(file);
     }
 
     /** A file of which a copy has another ETag than was pinned, or another time where that counts. */
     public Optional<String> notAsPinned(List<Source> sources) {
         SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
-        Map<String, List<Long>> times = new HashMap<>();
-        sources.stream()
-                .filter(source -> !source.spec().published())
-                .forEach(source -> times.putAll(tellingTimes(source)));
+        Map<String, List<Long>> times = PinnedCopies.tellingTimes(sources);
         SortedSet<String> others = new TreeSet<>();
         Consumer<Found> take = found -> {
             List<Long> known = times.getOrDefault(found.path(), List.of());
@@ -194,19 +208,9 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         return others.stream().findFirst();
     }
 
-    /** Whether all of its files have the same columns, in the same order and types. */
-    public static boolean areAlike(Source source) {
-        Pins pins = new Pins(source);
-        return IntStream.range(0, source.files().size())
-                        .mapToObj(file -> pins.get(file).layout())
-                        .distinct()
-                        .count()
-                == 1;
-    }
-
     private boolean mayBeMixed(InputRecord.File file) {
         Set<String> stamps = file.reads().stream().map(FileRead::stamp).collect(Collectors.toSet());
-        boolean checkedWhole = file.bytes() <= Fingerprint.WHOLE_BYTES && !S3Address.matches(root);
+        boolean checkedWhole = file.bytes() <= Fingerprint.WHOLE_BYTES && isInAFolder(file.path());
         return stamps.contains(FileRead.NO_STAMP) || (stamps.size() > 1 && !checkedWhole);
     }
 
@@ -217,13 +221,14 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         List<Wanted> wanted = pinned.values().stream()
                 .map(file -> new Wanted(file.path(), List.of(), "", Objects.requireNonNull(starts.get(file))))
                 .toList();
-        Map<String, Found> found = readInTurn(wanted, pinned);
+        Map<String, Found> found = readInTurn(wanted, pinned, Map.of());
         requireAnswers(wanted, found);
         return found.values().stream().collect(Collectors.toMap(Found::path, Found::starts));
     }
 
-    private Optional<String> withoutACopyAsRead(List<Wanted> files, SortedMap<String, PinnedFile> pinned) {
-        Map<String, Found> found = readInTurn(files, pinned);
+    private Optional<String> withoutACopyAsRead(
+            List<Wanted> files, SortedMap<String, PinnedFile> pinned, Map<String, String> first) {
+        Map<String, Found> found = readInTurn(files, pinned, first);
         Optional<String> differing = found.values().stream()
                 .filter(file -> !file.asRead())
                 .map(Found::path)
@@ -245,13 +250,18 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
     }
 
     ReckonException unanswered(String path) {
-        return machines.isEmpty()
+        return machines.isEmpty() || mounts().has(path)
                 ? new ReckonException(ReckonException.Kind.DATA, path + " is missing.")
                 : new ReckonException(TRANSIENT, "No machine with " + path + " answers and can read it.");
     }
 
-    /** Asks one holder after the other until one has what was read, since the first nearly always settles it. */
-    private Map<String, Found> readInTurn(List<Wanted> files, SortedMap<String, PinnedFile> pinned) {
+    /**
+     * Asks one holder after the other until one has what was read, since the first nearly always settles it.
+     *
+     * @param first by path, the holder to begin with, where that matters
+     */
+    private Map<String, Found> readInTurn(
+            List<Wanted> files, SortedMap<String, PinnedFile> pinned, Map<String, String> first) {
         Function<String, List<String>> holders = path -> Objects.requireNonNull(pinned.get(path)).holders().stream()
                 .filter(holder -> machines.get(holder) != null)
                 .toList();
@@ -264,7 +274,7 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             int asked = turn;
             ask(
                     open,
-                    path -> inTurn(holders.apply(path), path.hashCode() + (long) asked),
+                    path -> inTurn(holders.apply(path), first.getOrDefault(path, ""), path, asked),
                     true,
                     found -> last.put(found.path(), found),
                     () -> false);
@@ -277,8 +287,9 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         return last;
     }
 
-    private static List<String> inTurn(List<String> holders, long turn) {
-        return holders.isEmpty() ? holders : List.of(holders.get(Math.floorMod(turn, holders.size())));
+    private static List<String> inTurn(List<String> holders, String first, String path, int turn) {
+        long start = holders.contains(first) ? holders.indexOf(first) : path.hashCode();
+        return holders.isEmpty() ? holders : List.of(holders.get(Math.floorMod(start + turn, holders.size())));
     }
 
     private static void addIf(boolean condition, String path, Set<String> paths) {
@@ -303,20 +314,18 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             boolean mayRead,
             BiConsumer<String, Found> take,
             BooleanSupplier enough) {
-        if (files.isEmpty()) {
-            return;
-        }
-        if (machines.isEmpty()) {
-            for (Found found : shared.inspect(new Inspection(root, files, mayRead))) {
+        Mounts mounts = mounts();
+        Predicate<Wanted> isShared = file -> machines.isEmpty() || mounts.has(file.path());
+        if (files.stream().anyMatch(isShared)) {
+            for (Found found : shared.inspect(new Inspection(root, Lists.filter(files, isShared), mayRead))) {
                 if (found.failure() != null) {
                     throw found.failure().on("");
                 }
                 take.accept("", found);
             }
-            return;
         }
         SortedMap<String, List<Wanted>> shares = new TreeMap<>();
-        for (Wanted file : files) {
+        for (Wanted file : Lists.filter(files, isShared.negate())) {
             holders.apply(file.path())
                     .forEach(holder -> shares.computeIfAbsent(holder, _ -> new ArrayList<>())
                             .add(file));
@@ -328,7 +337,7 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             }
         });
         while (replies.outstanding() > 0 && !enough.getAsBoolean()) {
-            replies.next(Long.MAX_VALUE)
+            replies.next(BETWEEN_CHECKS.toNanos())
                     .ifPresent(reply -> reply.answer().stream()
                             .flatMap(List::stream)
                             .filter(found -> found.failure() == null)

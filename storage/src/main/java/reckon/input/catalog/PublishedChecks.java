@@ -12,7 +12,7 @@ import reckon.parquet.Checksums;
 import reckon.warehouse.Tail;
 
 /**
- * Compares the published files that a pipeline is to read with their checksums. Each is read whole, unless its end is
+ * Compares the files of release 0.9.0 or earlier that a pipeline is to read with their checksums. Each is read whole, unless its end is
  * sound and shows that scans will check every page that they read. So a night need not read all columns of all history.
  * Such a file is still read once if it has been written to, or as a small allowance permits, which names damage before
  * the run starts. Thread-safe.
@@ -53,7 +53,7 @@ public final class PublishedChecks {
                                     || !(touched || allowance.getAndAdd(-entry.bytes()) >= entry.bytes())))) {
                 return true;
             }
-            if (!file.hasItsBytes(open, () -> {})) {
+            if (!file.hasItsBytes(open)) {
                 return false;
             }
         }

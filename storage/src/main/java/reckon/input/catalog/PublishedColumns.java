@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.input.Database;
 import reckon.input.Failures;
+import reckon.input.site.OutlinedFiles;
 import reckon.input.store.Glob;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Scratch;
@@ -16,6 +17,7 @@ import reckon.input.store.Store;
 import reckon.parquet.Footer;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Trailer;
+import reckon.plan.FileOutline;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -33,11 +35,14 @@ public final class PublishedColumns implements AutoCloseable {
 
     /** A row of the file, as a STRUCT. */
     public Type of(PublishedFile file) {
-        Footer footer = Failures.reading(file.path(), () -> {
-            try (OpenFile open = store.open(file.entryIn(store))) {
-                return Footer.parse(Footer.bytesOf(open), 0);
-            }
-        });
+        FileOutline outline = file.written().outline();
+        Footer footer = outline != null
+                ? OutlinedFiles.footerOf(outline.schema())
+                : Failures.reading(file.path(), () -> {
+                    try (OpenFile open = store.open(file.entryIn(store))) {
+                        return Footer.parse(Footer.bytesOf(open), 0);
+                    }
+                });
         return bySchema.computeIfAbsent(footer.schema(), _ -> rowOf(footer));
     }
 

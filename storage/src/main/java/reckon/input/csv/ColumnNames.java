@@ -40,8 +40,9 @@ final class ColumnNames {
         complete = options.has("columns");
         List<Source.Field> typed = new ArrayList<>(options.fields("columns"));
         given.addAll(complete ? typed.stream().map(Source.Field::name).toList() : options.texts("names"));
-        typesByPosition = options.isList("types") ? options.types("types") : List.of();
-        if (!options.isList("types")) {
+        boolean byPosition = options.isList("types");
+        typesByPosition = byPosition ? options.types("types") : List.of();
+        if (!byPosition) {
             typed.addAll(options.fields("types"));
         }
         typed.forEach(field -> typesByKey.put(Layout.keyOf(field.name()), field.type()));
@@ -88,11 +89,12 @@ final class ColumnNames {
     List<CsvColumn> columns(List<String> fields, boolean header, Spelling spelling) {
         int count = !header && complete ? given.size() : Math.max(fields.size(), header ? 0 : given.size());
         List<String> names = new ArrayList<>();
+        Set<String> keys = keysOf(given);
         for (int position = 0; position < count; position++) {
             String own = header ? clean(fields.get(position)) : "";
             boolean renamed = position < given.size() && !(header && complete);
             names.add(renamed ? given.get(position) : own.isEmpty() ? unnamed(position, count) : own);
-            if (!complete && keysOf(given).contains(Layout.keyOf(own)) && !own.equalsIgnoreCase(names.getLast())) {
+            if (!complete && keys.contains(Layout.keyOf(own)) && !own.equalsIgnoreCase(names.getLast())) {
                 throw new ReckonException(
                         DATA,
                         "its header has some of the given names in other places. Leave out names to go by the header, or"
@@ -137,7 +139,11 @@ final class ColumnNames {
     }
 
     private String clean(String field) {
-        String name = INVISIBLE_ENDS.matcher(field).replaceAll("").strip();
+        boolean isBare = field.isEmpty()
+                || (Character.isLetterOrDigit(field.charAt(0))
+                        && Character.isLetterOrDigit(field.charAt(field.length() - 1)));
+        String name =
+                isBare ? field : INVISIBLE_ENDS.matcher(field).replaceAll("").strip();
         if (!normalizes || name.isEmpty()) {
             return name;
         }

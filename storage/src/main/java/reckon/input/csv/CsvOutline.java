@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.input.site.Origin;
 import reckon.input.store.OpenFile;
 import reckon.input.text.DayOrder;
 import reckon.input.text.PointDoubt;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
 /**
@@ -68,14 +70,21 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces, long glimpse
         if (dialect.header().isEmpty() && records.rows() == 0 && records.lines() > 0) {
             throw new ReckonException(
                     DATA,
-                    "it has neither a header nor a line of " + dialect.columns().size() + " fields.");
+                    "it has neither a header nor a line of "
+                            + Plural.of(dialect.columns().size(), "field") + ".");
         }
     }
 
     /** As in {@code "3,50"}. It makes no texts of fields, since it is asked of every usual file. */
     private static boolean hasQuotedComma(CsvFile.Head head) {
         String text = new String(head.text(), ISO_8859_1);
-        return text.indexOf('"') >= 0 && QUOTED_COMMA.matcher(text).find();
+        Matcher number = QUOTED_COMMA.matcher(text);
+        for (int at = text.indexOf('"'); at >= 0; at = text.indexOf('"', at + 1)) {
+            if (number.region(at, text.length()).lookingAt()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static CsvDialect withSpellings(

@@ -38,6 +38,7 @@ final class CsvRows implements FileRows {
     /** By position, the columns that must fit even if nothing reads them. */
     private final SortedMap<Integer, ColumnReader> checked = new TreeMap<>();
 
+    private final List<ColumnReader> checkedIfDropped = new ArrayList<>();
     private final Map<Integer, Unsampled> watched = new TreeMap<>();
     /** By their places among the wanted columns. */
     private final Map<Integer, NumberSpellings> spellings = new TreeMap<>();
@@ -94,7 +95,11 @@ final class CsvRows implements FileRows {
             // A line of totals has its label in the first column.
             if (type != null
                     && (storesRejects() || column.declared() || (position == 0 && !type.equals(Type.VARCHAR)))) {
-                checked.put(position, new ColumnReader(records, column, position, type, queries));
+                ColumnReader reader = new ColumnReader(records, column, position, type, queries);
+                checked.put(position, reader);
+                if (!storesRejects() && column.declared() && !type.equals(Type.VARCHAR)) {
+                    checkedIfDropped.add(reader);
+                }
             }
         }
     }
@@ -141,18 +146,23 @@ final class CsvRows implements FileRows {
 
     /** A damaged record, as one with two fields swapped, is likely to fail a filter and would then vanish. */
     private void checkDropped() {
-        int[] dropped = new int[storesRejects() ? 0 : records.rows() - passed.cardinality()];
-        for (int i = 0, row = -1; i < dropped.length; i++) {
-            row = passed.nextClearBit(row + 1);
-            dropped[i] = row;
+        if (!checkedIfDropped.isEmpty() && passed.cardinality() < records.rows()) {
+            int[] dropped = droppedRows();
+            checkedIfDropped.forEach(reader -> reader.read(dropped, dropped.length, this::failUnlessAddition));
         }
         passed.clear();
-        checked.forEach((position, reader) -> {
-            CsvColumn column = dialect.columns().get(position);
-            if (dropped.length > 0 && column.declared() && !Type.VARCHAR.equals(column.type())) {
-                reader.read(dropped, dropped.length, this::failUnlessAddition);
+    }
+
+    private int[] droppedRows() {
+        int[] dropped = new int[records.rows() - passed.cardinality()];
+        for (int i = 0, row = 0, nextPassed = passed.nextSetBit(0); i < dropped.length; row++) {
+            if (row == nextPassed) {
+                nextPassed = passed.nextSetBit(row + 1);
+            } else {
+                dropped[i++] = row;
             }
-        });
+        }
+        return dropped;
     }
 
     private void failUnlessAddition(int row, BadRecord record) {

@@ -4,17 +4,20 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.ByteMasks.Range;
+import reckon.input.text.UsualValues;
 
 /**
  * A bit for each byte of a buffer at which a field ends. An ordinary line is split 64 bytes at a time, and its fields are
  * only counted. Any other line, and so every fault, is left to the {@link Splitter}.
  */
 final class FieldEnds {
+    private static final int BACKSLASHES = 3;
+
     private final Syntax syntax;
     private final TextBuffer text;
     private final Splitter splitter;
     private final ByteMasks search = new ByteMasks();
-    /** The delimiter, the quote, control characters, and the comment and the escape if there are any. */
+    /** The delimiter, the quote, control characters, the backslash, and the comment and the escape if there are any. */
     private final Range[] ranges;
 
     private final boolean hasOrdinaryLines;
@@ -48,7 +51,9 @@ final class FieldEnds {
         Stream<Range> rare = Stream.of(syntax.comment(), syntax.escape())
                 .filter(letter -> letter != Syntax.NONE && letter != syntax.quote())
                 .map(Range::of);
-        ranges = Stream.concat(Stream.of(Range.of(delimiter), Range.of(syntax.quote()), new Range(0, '\r')), rare)
+        ranges = Stream.concat(
+                        Stream.of(Range.of(delimiter), Range.of(syntax.quote()), new Range(0, '\r'), Range.of('\\')),
+                        rare)
                 .toArray(Range[]::new);
     }
 
@@ -67,7 +72,7 @@ final class FieldEnds {
         if (hasOrdinaryLines) {
             search.mark(text.bytes, words, ranges, masks, ByteMasks.TRIAL.isWon());
             addSpecials(quotes, words);
-            for (int rare = 3; rare < masks.length; rare++) {
+            for (int rare = BACKSLASHES + 1; rare < masks.length; rare++) {
                 addSpecials(masks[rare], words);
             }
         }
@@ -77,6 +82,19 @@ final class FieldEnds {
         for (int word = 0; word < words; word++) {
             specials[word] = (specials[word] | bits[word]) & ~ends[word];
         }
+    }
+
+    /** False only if that part of the buffer has none. */
+    boolean mayHaveBackslash(int from, int to) {
+        if (!hasOrdinaryLines) {
+            return UsualValues.indexOf(text.bytes, from, to, (byte) '\\') < to;
+        }
+        long[] backslashes = masks[BACKSLASHES];
+        long any = 0;
+        for (int word = from >>> 6; word <= to >>> 6; word++) {
+            any |= backslashes[word];
+        }
+        return any != 0;
     }
 
     /** As {@link Splitter#split}. Lines must be split in their order. */

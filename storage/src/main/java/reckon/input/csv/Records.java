@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import reckon.input.text.UsualValues;
+import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
 /** The records of some text, a window at a time. Each has exactly the dialect's fields. */
@@ -79,7 +79,7 @@ final class Records {
         while (true) {
             split(maxFields);
             if (text.position > start) {
-                hasBackslash = UsualValues.indexOf(text.bytes, start, text.position, (byte) '\\') < text.position;
+                hasBackslash = ends.mayHaveBackslash(start, text.position);
                 return true;
             }
             if (!text.refill()) {
@@ -94,7 +94,7 @@ final class Records {
         return rows;
     }
 
-    /** Anywhere in the window. */
+    /** Anywhere in the window, or near it. */
     boolean hasBackslash() {
         return hasBackslash;
     }
@@ -182,7 +182,7 @@ final class Records {
         int fields = ends.fields();
         if (fields > columns || (fields < columns && !dialect.rules().nullPadding())) {
             boolean atTop = text.offset + from <= dialect.firstRecord() + 2;
-            return "expected " + columns + (columns == 1 ? " field" : " fields") + ", but found " + fields + " in "
+            return "expected " + Plural.of(columns, "field") + ", but found " + fields + " in "
                     + BadRecord.shown(line(from, text.position))
                     + (atTop ? ". If the table starts further down, give skip" : "");
         }

@@ -75,7 +75,7 @@ public final class Prefetch implements AutoCloseable {
         return at;
     }
 
-    /** The block before stays, since a filter's column is read twice. */
+    /** The block before stays, since a long header is read again. */
     private void pass(Lane lane, long blockStart) {
         while (byStep.getFirst().step() < lane.step()) {
             drop(byStep.removeFirst().blocks());

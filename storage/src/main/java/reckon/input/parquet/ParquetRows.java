@@ -2,8 +2,8 @@ package reckon.input.parquet;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import reckon.columns.RowFilter;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.input.scan.FileRows;
 import reckon.input.scan.PieceTest;
@@ -27,7 +27,6 @@ public final class ParquetRows implements FileRows {
     private final List<ParquetColumn> columns;
     private final Workspace workspace;
     private final List<ColumnReader> readers = new ArrayList<>();
-    private @Nullable ColumnReader tester;
     private long skippedRows;
     private int nextGroup;
     private long groupRows;
@@ -87,7 +86,7 @@ public final class ParquetRows implements FileRows {
     }
 
     private void start(RowGroup group) {
-        readers.clear();
+        close();
         for (ParquetColumn column : columns) {
             readers.add(new ColumnReader(file, group, column, workspace));
         }
@@ -98,28 +97,27 @@ public final class ParquetRows implements FileRows {
     }
 
     private void expect(int group) {
-        if (group < groups.size()) {
-            file.expect(rangesOf(groups.get(group), columns));
-        }
+        file.expect(group < groups.size() ? rangesOf(groups.get(group), columns) : List.of());
     }
 
-    /** It has a reader of its own, so it is only tried on a column that is cheap to decompress twice. */
     @Override
-    public int select(int column, RowFilter filter, int[] selected) {
-        RowGroup group = groups.get(nextGroup - 1);
-        if (firstRow == 0) {
-            boolean small = group.uncompressedBytes(columns.get(column)) <= groupRows;
-            tester = small ? new ColumnReader(file, group, columns.get(column), workspace) : null;
-        }
-        int count = tester == null ? -1 : tester.select(firstRow, endRow, filter, selected);
-        if (count < 0) {
-            tester = null;
-        }
-        return count;
+    public int select(int column, int[] rows, int count, RowFilter filter, int[] selected) {
+        return readers.get(column).select(firstRow, endRow, rows, count, filter, selected);
     }
 
     @Override
     public Vector read(int column, int[] rows, int count) {
-        return readers.get(column).read(firstRow, endRow, rows, count);
+        return view(column, rows, count, Scratch.NONE);
+    }
+
+    @Override
+    public Vector view(int column, int[] rows, int count, Scratch scratch) {
+        return readers.get(column).read(firstRow, endRow, rows, count, scratch);
+    }
+
+    @Override
+    public void close() {
+        readers.forEach(ColumnReader::release);
+        readers.clear();
     }
 }

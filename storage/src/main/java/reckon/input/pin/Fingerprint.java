@@ -33,7 +33,7 @@ public final class Fingerprint {
         return file.size() <= WHOLE_BYTES ? ofWhole(file) : ofFooter(footer);
     }
 
-    static Fingerprint ofFooter(byte[] footer) {
+    public static Fingerprint ofFooter(byte[] footer) {
         return new Fingerprint().add(footer);
     }
 

@@ -54,6 +54,10 @@ public record Pin(
 
     /** Bytes decide where the fingerprint covers them all. Of a larger file, any other time may mean other bytes. */
     public void requireVersion(OpenFile open, Fingerprint fingerprint) {
+        if (file.fingerprint().isEmpty()) {
+            // A published file, which is held to its manifest's checksums instead.
+            return;
+        }
         if (!fingerprint.text().equals(file.fingerprint())) {
             throw new Failures.Changed("its content is different");
         }

@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.input.catalog.AgreedFile;
 import reckon.input.catalog.HivePartitions;
 import reckon.input.catalog.PublishedFile;
@@ -20,6 +22,8 @@ import reckon.input.site.Origin;
 import reckon.input.table.TableSource;
 import reckon.plan.Json;
 import reckon.plan.Source;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.index.Claims;
 import reckon.sql.Sql;
 
 /** Keeps what readers need in {@link Source#dialect}. A task decodes only what concerns its own files. */
@@ -32,8 +36,17 @@ public final class Pins {
     /** Set if what is read will be compared with a record, so that any copy of a file will do. */
     private static final String ANY_COPY = "any_copy";
 
+    /** For a file whose copy here was vouched for, the time that this copy had then. */
+    private static final String VOUCHED = "vouched.";
+
     /** For each published file, the checksum of its manifest, or blanks if that has none. */
     private static final String CHECKSUMS = "checksums";
+
+    /** Likewise, of its footer. */
+    private static final String FOOTERS = "footers";
+
+    /** For each folder of published files, the key of its run. */
+    private static final String RUN = "run.";
 
     private static final String LAYOUT = "layout.";
     private static final String FILENAME = "filename";
@@ -99,19 +112,45 @@ public final class Pins {
 
     /** @param files in the order of their source */
     public static void keepChecksums(List<PublishedFile> files, SortedMap<String, String> dialect) {
+        dialect.put(CHECKSUMS, checksums(files, OutputFile::checksum));
         dialect.put(
-                CHECKSUMS,
-                files.stream()
-                        .map(file -> file.written().checksum())
-                        .map(crc -> crc == null
-                                ? " ".repeat(CHECKSUM_DIGITS)
-                                : digits(Integer.toUnsignedLong(crc), CHECKSUM_DIGITS))
-                        .collect(Collectors.joining()));
+                FOOTERS,
+                checksums(
+                        files,
+                        file -> file.outline() == null ? null : file.outline().footerChecksum()));
+        files.forEach(file -> dialect.put(runOf(file.path()), file.key()));
+    }
+
+    private static String checksums(List<PublishedFile> files, Function<OutputFile, @Nullable Integer> checksum) {
+        return files.stream()
+                .map(file -> checksum.apply(file.written()))
+                .map(crc -> crc == null
+                        ? " ".repeat(CHECKSUM_DIGITS)
+                        : digits(Integer.toUnsignedLong(crc), CHECKSUM_DIGITS))
+                .collect(Collectors.joining());
+    }
+
+    private static String runOf(String path) {
+        return RUN + path.substring(0, path.lastIndexOf('/') + 1);
+    }
+
+    /** The key of the run that published a file. */
+    public Optional<String> runOf(int file) {
+        return Optional.ofNullable(
+                source.dialect().get(runOf(source.files().get(file).path())));
     }
 
     /** Of all the bytes that a file was published with. */
     public Optional<Integer> checksumOf(int file) {
-        return Optional.ofNullable(source.dialect().get(CHECKSUMS))
+        return checksumOf(CHECKSUMS, file);
+    }
+
+    public Optional<Integer> footerChecksumOf(int file) {
+        return checksumOf(FOOTERS, file);
+    }
+
+    private Optional<Integer> checksumOf(String kind, int file) {
+        return Optional.ofNullable(source.dialect().get(kind))
                 .map(all -> all.substring(file * CHECKSUM_DIGITS, (file + 1) * CHECKSUM_DIGITS))
                 .filter(digits -> !digits.isBlank())
                 .map(digits -> Integer.parseUnsignedInt(digits, RADIX));
@@ -121,6 +160,20 @@ public final class Pins {
         SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
         dialect.put(ANY_COPY, "");
         return new Source(source.spec(), source.fields(), source.files(), dialect);
+    }
+
+    /** @param times by file, of the only copy that may be read */
+    public static Source withVouchedCopies(Source source, Map<Integer, Long> times) {
+        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
+        times.forEach((file, time) -> dialect.put(VOUCHED + file, Long.toString(clamped(time))));
+        return new Source(source.spec(), source.fields(), source.files(), dialect);
+    }
+
+    private List<Long> readableTimesOf(int file) {
+        if (source.dialect().containsKey(VOUCHED + file)) {
+            return List.of(Long.parseLong(entry(VOUCHED + file)));
+        }
+        return source.dialect().containsKey(ANY_COPY) ? List.of() : timesOf(file);
     }
 
     /** The source with other layouts. */
@@ -166,11 +219,14 @@ public final class Pins {
             String prefix = source.spec().published() ? "published/" : "";
             constants.put(Layout.keyOf(entry(FILENAME)), Sql.literal(prefix + pinned.path()));
         }
+        if (source.spec().readsClaims()) {
+            constants.put(Claims.HOLDER, Sql.literal(entry(runOf(pinned.path()))));
+        }
 
         return new Pin(
                 source.spec().format(),
                 pinned,
-                source.dialect().containsKey(ANY_COPY) ? List.of() : timesOf(file),
+                readableTimesOf(file),
                 layout,
                 constants,
                 folderKeys,

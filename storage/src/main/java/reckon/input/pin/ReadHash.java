@@ -3,9 +3,11 @@ package reckon.input.pin;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import reckon.parquet.ByteRange;
@@ -26,9 +28,10 @@ public final class ReadHash {
     private static final int[] SHIFTS = shifts();
 
     private final long fileBytes;
-    private final CRC32C part = new CRC32C();
+    /** The sums of runs of adjoining reads, by where they end. To move a sum to its place costs as much as 20 KB do. */
+    private final Map<Long, CRC32C> runs = new HashMap<>();
+
     private final NavigableMap<Long, Long> endsByStart = new TreeMap<>();
-    private int crc;
 
     public ReadHash(long fileBytes) {
         this.fileBytes = fileBytes;
@@ -43,7 +46,7 @@ public final class ReadHash {
             }
             hash.read(file, range.start(), range.end());
         }
-        return hash.crc == read.crc();
+        return hash.crc() == read.crc();
     }
 
     public static boolean coverAll(List<FileRead> reads, long fileBytes) {
@@ -55,6 +58,13 @@ public final class ReadHash {
             covered = range.start() <= covered ? Math.max(covered, range.end()) : covered;
         }
         return covered == fileBytes;
+    }
+
+    /** Whether they have every byte of another read. */
+    public static boolean cover(List<FileRead> reads, FileRead other) {
+        List<ByteRange> ranges =
+                reads.stream().flatMap(read -> rangesOf(read).stream()).toList();
+        return rangesOf(other).stream().allMatch(range -> range.without(ranges).isEmpty());
     }
 
     private static List<ByteRange> rangesOf(FileRead read) {
@@ -73,7 +83,10 @@ public final class ReadHash {
     }
 
     public void read(RandomAccess file, long start, long end) {
-        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - start));
+        read(file, start, end, ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - start)));
+    }
+
+    private void read(RandomAccess file, long start, long end, ByteBuffer buffer) {
         for (long at = start; at < end; at += buffer.limit()) {
             file.read(at, buffer.clear().limit((int) Math.min(buffer.capacity(), end - at)));
             add(at, buffer.flip());
@@ -82,12 +95,16 @@ public final class ReadHash {
 
     /** Reads what was not read yet of a range. */
     public void complete(RandomAccess file, long start, long end) {
+        complete(file, start, end, ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - start)));
+    }
+
+    public void complete(RandomAccess file, long start, long end, ByteBuffer buffer) {
         long at = start;
         for (Map.Entry<Long, Long> known : new TreeMap<>(endsByStart.headMap(end)).entrySet()) {
-            read(file, at, Math.max(at, known.getKey()));
+            read(file, at, known.getKey(), buffer);
             at = Math.max(at, known.getValue());
         }
-        read(file, at, Math.max(at, end));
+        read(file, at, end, buffer);
     }
 
     /** @param bytes the file's from that offset on, between position and limit */
@@ -115,20 +132,28 @@ public final class ReadHash {
             extents[count++] = range.getValue() - range.getKey();
             at = range.getValue();
         }
-        return new FileRead(path, stamp, extents, crc);
+        return new FileRead(path, stamp, extents, crc());
     }
 
     private void sum(ByteBuffer bytes, long offset, long start, long end) {
         if (start >= end) {
             return;
         }
-        part.reset();
-        part.update(bytes.slice(bytes.position() + (int) (start - offset), (int) (end - start)));
-        int term = (int) part.getValue();
-        for (long following = fileBytes - end; following != 0; following &= following - 1) {
-            term = multiply(term, SHIFTS[Long.numberOfTrailingZeros(following)]);
+        CRC32C run = Objects.requireNonNullElseGet(runs.remove(start), CRC32C::new);
+        run.update(bytes.slice(bytes.position() + (int) (start - offset), (int) (end - start)));
+        runs.put(end, run);
+    }
+
+    private int crc() {
+        int crc = 0;
+        for (Map.Entry<Long, CRC32C> run : runs.entrySet()) {
+            int term = (int) run.getValue().getValue();
+            for (long following = fileBytes - run.getKey(); following != 0; following &= following - 1) {
+                term = multiply(term, SHIFTS[Long.numberOfTrailingZeros(following)]);
+            }
+            crc ^= term;
         }
-        crc ^= term;
+        return crc;
     }
 
     private static int multiply(int first, int second) {

@@ -1,6 +1,7 @@
 package reckon.input.scan;
 
 import reckon.columns.RowFilter;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 
 /** The rows of one split, a window at a time. A column is decoded only at the rows that are asked for. */
@@ -11,13 +12,18 @@ public interface FileRows extends AutoCloseable {
     /** A wanted column at some ascending rows of the window. Each is read at most once a window. */
     Vector read(int column, int[] rows, int count);
 
+    /** As {@link #read}, for a caller that keeps none of the numbers or codes. */
+    default Vector view(int column, int[] rows, int count, Scratch scratch) {
+        return read(column, rows, count);
+    }
+
     /**
-     * Tests all rows of the window by a filter of one column, if it has a cheaper way than to read them. It is asked of
-     * every window, with one column and filter, and the column may still be read.
+     * Writes those of some rows that pass a filter of one column to {@code selected}, if it has a cheaper way than to read
+     * them. The column must not have been read in this window, and still may be, at any of these rows.
      *
-     * @return as {@link RowFilter#select}, or -1 if it has none
+     * @return their count, or -1 if it has no such way
      */
-    default int select(int column, RowFilter filter, int[] selected) {
+    default int select(int column, int[] rows, int count, RowFilter filter, int[] selected) {
         return -1;
     }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.columns.RowFilter;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.input.pin.Pin;
@@ -32,14 +33,19 @@ final class OpenSplit implements FileRows {
     private final @Nullable Vector[] constants;
     private final @Nullable KeyedColumn[] keyed;
 
-    /** Closes the file if it fails. */
+    /**
+     * Closes the file if it fails.
+     *
+     * @param hashesAll whether to hash the bytes that nothing needs too, unless the store has a version of them
+     */
     OpenSplit(
             SplitQueue.Opened opened,
             Split split,
             Source source,
             Selection selection,
             Workspace workspace,
-            Queries queries) {
+            Queries queries,
+            boolean hashesAll) {
         this.columns = selection.columns();
         this.queries = queries;
         pin = opened.pin();
@@ -55,6 +61,9 @@ final class OpenSplit implements FileRows {
                             ? bounds.apply(storedIndexes[column])
                                     .filter(ends -> keyed[column] == null || keyed[column].agreesWith(ends, 2))
                             : Optional.of(constant(column, 2)));
+            if (hashesAll && !file.isVersioned() && opened.pieces() instanceof ParquetPieces parquet) {
+                file.cover(parquet.shareOf(split));
+            }
             stored = opened.pieces().rows(split, wanted, test, workspace, queries);
         } catch (RuntimeException e) {
             file.close();
@@ -90,17 +99,22 @@ final class OpenSplit implements FileRows {
 
     @Override
     public Vector read(int column, int[] rows, int count) {
+        return view(column, rows, count, Scratch.NONE);
+    }
+
+    @Override
+    public Vector view(int column, int[] rows, int count, Scratch scratch) {
         if (constantSql[column] != null) {
             return constant(column, count);
         }
-        Vector values = stored.read(storedIndexes[column], rows, count);
+        Vector values = stored.view(storedIndexes[column], rows, count, scratch);
         return keyed[column] == null ? values : keyed[column].checked(values, count);
     }
 
     @Override
-    public int select(int column, RowFilter filter, int[] selected) {
+    public int select(int column, int[] rows, int count, RowFilter filter, int[] selected) {
         return constantSql[column] == null && keyed[column] == null
-                ? stored.select(storedIndexes[column], filter, selected)
+                ? stored.select(storedIndexes[column], rows, count, filter, selected)
                 : -1;
     }
 
@@ -129,12 +143,9 @@ final class OpenSplit implements FileRows {
         return Vectors.repeat(constant, 0, count);
     }
 
-    /** Hashes the bytes that nothing needed too, unless the store has a version of them. A file's splits cover it together. */
-    void hashShareOf(Split split) {
-        if (!file.isVersioned()) {
-            int pieces = pin.file().pieces();
-            file.readRest(file.size() * split.firstPiece() / pieces, file.size() * split.endPiece() / pieces);
-        }
+    /** To be called after its last row. */
+    void finishHash() {
+        file.finishCover();
     }
 
     FileRead hashed() {

@@ -5,11 +5,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
+import reckon.columns.Vector;
 import reckon.input.parquet.LiveRows;
 import reckon.input.parquet.LocalCopy;
 import reckon.input.parquet.MixedRows;
@@ -31,7 +36,9 @@ import reckon.parquet.LegacyCalendar;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Workspace;
 import reckon.plan.Split;
+import reckon.plan.Type;
 import reckon.sql.Sql;
+import reckon.warehouse.Tail;
 
 /** The row groups of a pinned Parquet file, and the choice between our own reader and DuckDB's. */
 final class ParquetPieces implements Pieces {
@@ -76,8 +83,8 @@ final class ParquetPieces implements Pieces {
         List<StoredColumn> theirs = new ArrayList<>();
         int[] places = new int[wanted.size()];
         for (int i = 0; i < places.length; i++) {
-            ParquetColumn own = columnOf(wanted.get(i)).as(wanted.get(i).type()).orElse(null);
-            if (own != null && groups.stream().allMatch(group -> ColumnReader.canRead(group, own))) {
+            ParquetColumn own = ownColumn(wanted.get(i), groups).orElse(null);
+            if (own != null) {
                 places[i] = ours.size();
                 ours.add(own);
             } else {
@@ -97,6 +104,55 @@ final class ParquetPieces implements Pieces {
                         places);
         long start = rowsBefore(first);
         return deleted == null ? rows : new LiveRows(rows, () -> start + own.position(), deleted.getLongIterator());
+    }
+
+    /** Empty unless our own reader can give it in these row groups. */
+    Optional<ParquetColumn> ownColumn(StoredColumn wanted, List<RowGroup> groups) {
+        return columnOf(wanted)
+                .as(wanted.type())
+                .filter(own -> groups.stream().allMatch(group -> ColumnReader.canRead(group, own)));
+    }
+
+    /** As many from this one on as have so many rows. */
+    List<RowGroup> groupsWith(int piece, int rows) {
+        int first = Math.min(piece, footer.groupCount());
+        int end = first;
+        for (long left = rows; end < footer.groupCount() && left > 0; end++) {
+            left -= footer.groups().get(end).rows();
+        }
+        return footer.groups().subList(first, end);
+    }
+
+    /** A split's part of the file's bytes. Those of all splits leave none out. */
+    ByteRange shareOf(Split split) {
+        long start = startOf(split.firstPiece());
+        long end = split.endPiece() >= footer.groupCount() ? file.size() : startOf(split.endPiece());
+        return new ByteRange(start, Math.max(start, end));
+    }
+
+    private long startOf(int piece) {
+        if (piece == 0 || piece >= footer.groupCount()) {
+            return piece == 0 ? 0 : file.size();
+        }
+        return Math.clamp(footer.groups().get(piece).chunks().getFirst().range().start(), 0, file.size());
+    }
+
+    int footerChecksum() {
+        return (int) Tail.checksumOf(footerBytes);
+    }
+
+    /** Of a column of whole numbers, dates or times, in the first and the last row group. That is all if it is in order. */
+    Optional<LongSummaryStatistics> boundsOf(int position, Type type) {
+        Optional<ParquetColumn> column = position < 0 || footer.groups().isEmpty()
+                ? Optional.empty()
+                : footer.columns().get(position).as(type);
+        return column.map(own -> Stream.of(
+                                footer.groups().getFirst(), footer.groups().getLast())
+                        .flatMap(group -> group.bounds(own).stream())
+                        .flatMapToLong(both ->
+                                both instanceof Vector.Longs longs ? LongStream.of(longs.values()) : LongStream.empty())
+                        .summaryStatistics())
+                .filter(range -> range.getCount() > 0);
     }
 
     /** Whether its writer is known to give every page a checksum. */
@@ -145,10 +201,7 @@ final class ParquetPieces implements Pieces {
 
     @Override
     public String firstRows(int piece, int rows, List<Integer> wanted, Path spare) {
-        int end = piece;
-        while (end < footer.groupCount() && rowsBefore(end) - rowsBefore(piece) < rows) {
-            end++;
-        }
+        int end = piece + groupsWith(piece, rows).size();
         List<ParquetColumn> columns = wanted.stream().map(footer.columns()::get).toList();
         long bytes = rangesOf(piece, end, columns).stream()
                 .mapToLong(ByteRange::length)

@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,7 +37,7 @@ public final class Sampler {
     private static final int AT_ONCE = 16;
 
     /** DuckDB's limit leaves out the footer, which it holds at five times its size. */
-    private static final int FOOTER_BYTES_A_TURN = 1 << 20;
+    static final int FOOTER_BYTES_A_TURN = 1 << 20;
 
     /** For the whole process. */
     private static final Semaphore TURNS = new Semaphore(AT_ONCE, true);
@@ -43,6 +45,7 @@ public final class Sampler {
     private final SampleRequest request;
     private final OpenFile file;
     private final Database database;
+    private final SortedMap<String, List<Long>> bounds = new TreeMap<>();
     private final Path target = Scratch.newPath(".parquet");
     private final Path spare = Scratch.newPath(".csv");
 
@@ -62,7 +65,7 @@ public final class Sampler {
             if (!writeRows()) {
                 inTurn(AT_ONCE, () -> database.rows(copy("SELECT " + select(Sampler::nothing) + " LIMIT 0")));
             }
-            return new Sample(Files.readAllBytes(target));
+            return new Sample(Sample.Form.PARQUET, Files.readAllBytes(target), bounds);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
@@ -115,13 +118,30 @@ public final class Sampler {
                 + " (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0)";
     }
 
+    static int mostRows(SampleRequest request) {
+        return Math.clamp(
+                request.bytes() / ((long) Long.BYTES * request.fields().size()), 1, request.rows());
+    }
+
+    static SortedMap<String, List<Long>> boundsOf(SampleRequest request, ParquetPieces pieces) {
+        SortedMap<String, List<Long>> bounds = new TreeMap<>();
+        for (Source.Field field : request.fields()) {
+            pieces.boundsOf(request.pin().layout().positionOf(field.name()), field.type())
+                    .ifPresent(range -> bounds.put(field.name(), List.of(range.getMin(), range.getMax())));
+        }
+        return bounds;
+    }
+
     private String query(Pieces pieces) {
         long fixedBytes = (long) Long.BYTES * request.fields().size();
-        int rows = Math.clamp(request.bytes() / fixedBytes, 1, request.rows());
+        int rows = mostRows(request);
         List<Integer> stored = request.fields().stream()
                 .map(field -> request.pin().layout().positionOf(field.name()))
                 .filter(position -> position >= 0)
                 .toList();
+        if (pieces instanceof ParquetPieces parquet) {
+            bounds.putAll(boundsOf(request, parquet));
+        }
         String first = "SELECT " + select(field -> valueOf(field)) + " FROM "
                 + pieces.firstRows(request.piece(), rows, stored, spare) + " LIMIT " + rows;
         List<Source.Field> variable = request.fields().stream()

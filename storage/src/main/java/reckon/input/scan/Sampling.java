@@ -15,7 +15,7 @@ public final class Sampling {
     private static final int MAX_WHOLE_FILES = 32;
 
     private static final long SOURCE_BYTES = 16 << 20;
-    private static final long RUN_BYTES = 128 << 20;
+    private static final long RUN_BYTES = 256 << 20;
 
     private record Place(int file, int piece) {}
 
@@ -23,7 +23,7 @@ public final class Sampling {
 
     /** @param sources how many the run has */
     public static List<SampleRequest> requests(String root, Source source, int sources) {
-        if (source.fields().isEmpty()) {
+        if (source.fields().isEmpty() || source.spec().readsClaims()) {
             return List.of();
         }
         boolean whole = source.rows() <= ROWS && source.files().size() <= MAX_WHOLE_FILES;

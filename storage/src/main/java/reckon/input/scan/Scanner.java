@@ -10,6 +10,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.columns.RowFilter;
+import reckon.input.catalog.ClaimSource;
 import reckon.input.store.PageCache;
 import reckon.input.store.Store;
 import reckon.parquet.Workspace;
@@ -25,12 +26,12 @@ public final class Scanner implements BatchStream {
     /** Windows grow as the filters prove selective, so that about this many rows pass. */
     private static final int BATCH_ROWS = 1 << 14;
 
-    private final Source source;
     private final SplitQueue splits;
     private final Selection selection;
     private final Workspace workspace = Workspace.acquire();
 
     private final List<FileRead> reads = new ArrayList<>();
+    private boolean hashesAll;
     private boolean closed;
     private @Nullable OpenSplit current;
 
@@ -40,13 +41,13 @@ public final class Scanner implements BatchStream {
 
     public Scanner(
             Store store, Source source, List<Split> splits, Selection selection, Queries queries, boolean cached) {
-        this.source = source;
+        hashesAll = !source.spec().published();
         this.splits = new SplitQueue(
                 store,
                 source,
                 splits,
                 cached,
-                (file, split) -> new OpenSplit(file, split, source, selection, workspace, queries));
+                (file, split) -> new OpenSplit(file, split, source, selection, workspace, queries, hashesAll));
         this.selection = selection;
     }
 
@@ -67,18 +68,31 @@ public final class Scanner implements BatchStream {
         // Whether a bad value fails the run must not depend on how a join was planned, or on what it found.
         Comparator<RowFilter> fixedFirst =
                 Comparator.comparing(filter -> source.spec().format() == Format.CSV && !filter.isFixed());
-        return new Scanner(
-                Store.at(root, source.spec().published()).forOneThread(),
-                source,
-                splits,
-                new Selection(columns, filters.stream().sorted(fixedFirst).toList()),
-                queries,
-                cached);
+        Selection selection =
+                new Selection(columns, filters.stream().sorted(fixedFirst).toList());
+        Store store = Store.at(root, source.spec().published())
+                .forOneThread(splits.stream()
+                        .map(split -> source.files().get(split.file()).path()));
+        if (source.spec().readsClaims()) {
+            Source files = ClaimSource.filesOf(
+                    root,
+                    source,
+                    splits,
+                    ends -> selection.mayPass(
+                            at -> ends.apply(selection.columns().get(at))));
+            return new Scanner(store, files, ClaimSource.whole(files), selection, queries, cached);
+        }
+        return new Scanner(store, source, splits, selection, queries, cached);
     }
 
     /** Where the files lie that a scan of this root may leave to DuckDB. Samples lie there too. */
     public static List<Path> readableFolders(String root) {
         return Store.at(root, false).folders();
+    }
+
+    /** For when another scan of the run hashes all of the source. To be called before the first batch. */
+    public void hashOnlyWhatItDecodes() {
+        hashesAll = false;
     }
 
     /** The rows read or skipped so far, before any filter. */
@@ -133,10 +147,7 @@ public final class Scanner implements BatchStream {
     }
 
     private void finish(OpenSplit split) {
-
-        if (source.spec().format() == Format.PARQUET && !source.spec().published()) {
-            split.hashShareOf(splits.split());
-        }
+        split.finishHash();
         reads.add(split.hashed());
     }
 

@@ -6,12 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.RowFilter;
+import reckon.columns.Scratch;
 import reckon.columns.Vector;
-import reckon.columns.Vectors;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -19,8 +18,6 @@ import reckon.plan.ReckonException;
 /** Applies a scan's filters to a window one after the other. Each column is read as late, and so as thinly, as it can. */
 public final class Selection implements PieceTest {
     public static final int MAX_WINDOW_ROWS = 1 << 17;
-
-    private static final int[] ALL_ROWS = IntStream.range(0, MAX_WINDOW_ROWS).toArray();
 
     private final List<RowFilter> filters;
     private final @Nullable RowFilter later;
@@ -30,16 +27,23 @@ public final class Selection implements PieceTest {
 
     private final int[] outputs;
     private final List<int[]> filterInputs = new ArrayList<>();
-    private int[] passing = new int[0];
+    /** By column: the last filter that reads it, or their count if it is an output. */
+    private final int[] lastUses;
 
     public Selection(List<Column> outputs, List<RowFilter> all) {
-        filters = Lists.filter(all, filter -> !filter.comesLater());
+        filters = BothFilters.joinNeighbours(Lists.filter(all, filter -> !filter.comesLater()));
         later = all.stream().filter(RowFilter::comesLater).findFirst().orElse(null);
         fixedFilters = (int) filters.stream().takeWhile(RowFilter::isFixed).count();
         filters.forEach(filter -> filterInputs.add(register(filter.columns())));
         this.outputs = register(outputs);
         if (later != null) {
             register(later.columns());
+        }
+        lastUses = new int[columns.size()];
+        for (int use = 0; use <= filters.size(); use++) {
+            for (int column : use < filters.size() ? filterInputs.get(use) : this.outputs) {
+                lastUses[column] = use;
+            }
         }
     }
 
@@ -55,11 +59,6 @@ public final class Selection implements PieceTest {
     /** What it reads, in the order in which it first does. */
     public List<Column> columns() {
         return columns;
-    }
-
-    /** The columns of the batches that it gives. */
-    List<Column> outputs() {
-        return Arrays.stream(outputs).mapToObj(columns::get).toList();
     }
 
     @Override
@@ -79,38 +78,22 @@ public final class Selection implements PieceTest {
 
     /** The passing rows of the current window, or null if there are none. */
     public @Nullable Batch apply(FileRows window, int windowRows) {
-        @Nullable Vector[] vectors = new Vector[columns.size()];
-        int[] rows = windowRows <= MAX_WINDOW_ROWS
-                ? ALL_ROWS
-                : IntStream.range(0, windowRows).toArray();
-        int count = windowRows;
-        if (passing.length < count && !filters.isEmpty()) {
-            passing = new int[count];
+        try (Scratch scratch = Scratch.open()) {
+            Candidates candidates = new Candidates(window, windowRows, lastUses, scratch);
+            for (int filter = 0; filter < filters.size(); filter++) {
+                if (filter == fixedFilters) {
+                    candidates.check(asked -> keptLater(window, asked));
+                }
+                if (!candidates.keep(filter, filters.get(filter), filterInputs.get(filter))) {
+                    return null;
+                }
+            }
+            Batch batch = candidates.read(outputs);
+            if (fixedFilters == filters.size()) {
+                candidates.check(asked -> keptLater(window, asked));
+            }
+            return batch;
         }
-        for (int filter = 0; filter < filters.size(); filter++) {
-            if (filter == fixedFilters) {
-                window.check(rows, count, asked -> keptLater(window, asked));
-            }
-            RowFilter test = filters.get(filter);
-            int[] inputs = filterInputs.get(filter);
-            int passed =
-                    filter == 0 && inputs.length == 1 && test.isFixed() ? window.select(inputs[0], test, passing) : -1;
-            if (passed < 0) {
-                passed = test.select(read(window, inputs, vectors, rows, count), passing);
-            }
-            if (passed == 0) {
-                return null;
-            }
-            if (passed < count) {
-                rows = narrow(vectors, rows, passed);
-                count = passed;
-            }
-        }
-        Batch batch = read(window, outputs, vectors, rows, count);
-        if (fixedFilters == filters.size()) {
-            window.check(rows, count, asked -> keptLater(window, asked));
-        }
-        return batch;
     }
 
     private Supplier<int[]> keptLater(FileRows window, int[] rows) {
@@ -132,30 +115,5 @@ public final class Selection implements PieceTest {
                     .map(at -> rows[at])
                     .toArray();
         };
-    }
-
-    private int[] narrow(@Nullable Vector[] vectors, int[] rows, int passed) {
-        for (int column = 0; column < vectors.length; column++) {
-            Vector vector = vectors[column];
-            vectors[column] = vector == null ? null : Vectors.gather(vector, passing, passed);
-        }
-        int[] narrowed = Arrays.copyOf(passing, passed);
-        for (int i = 0; i < passed; i++) {
-            narrowed[i] = rows[narrowed[i]];
-        }
-        return narrowed;
-    }
-
-    private static Batch read(FileRows window, int[] wanted, @Nullable Vector[] vectors, int[] rows, int count) {
-        List<Vector> batch = new ArrayList<>(wanted.length);
-        for (int column : wanted) {
-            Vector vector = vectors[column];
-            if (vector == null) {
-                vector = window.read(column, rows, count);
-                vectors[column] = vector;
-            }
-            batch.add(vector);
-        }
-        return new Batch(count, batch);
     }
 }

@@ -3,12 +3,12 @@ package reckon.input.scan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import reckon.input.Failures;
 import reckon.input.Parallel;
+import reckon.input.catalog.PublishedFile;
 import reckon.input.pin.Pin;
 import reckon.input.pin.Pins;
 import reckon.input.store.HashedFile;
@@ -60,10 +60,6 @@ final class SplitQueue implements AutoCloseable {
 
     boolean hasMore() {
         return position < splits.size();
-    }
-
-    Split split() {
-        return splits.get(position);
     }
 
     /** To be asked at every batch, since the window may have got room. */
@@ -119,12 +115,7 @@ final class SplitQueue implements AutoCloseable {
                     && splits.get(index).firstPiece() == 0) {
                 file.noteParts();
             }
-            Optional<Integer> published = pins.checksumOf(splits.get(index).file());
-            if (published.isPresent()
-                    && !(pieces instanceof ParquetPieces parquet && parquet.checksEveryPage())
-                    && file.checksum() != published.get()) {
-                throw new Failures.Changed("it no longer has the bytes that were published. Restore it from a backup");
-            }
+            requireAsPublished(splits.get(index).file(), file, pieces);
             var deletes =
                     TableSource.Extras.of(source, splits.get(index).file()).deletes();
             if (!deletes.isEmpty()) {
@@ -134,6 +125,16 @@ final class SplitQueue implements AutoCloseable {
         } catch (RuntimeException e) {
             file.close();
             throw e;
+        }
+    }
+
+    /** A sound footer vouches for the checksums of the pages, so only what is read of those need be checked. */
+    private void requireAsPublished(int number, HashedFile file, Pieces pieces) {
+        boolean isSound = (pieces instanceof ParquetPieces parquet && parquet.checksEveryPage())
+                ? pins.footerChecksumOf(number).stream().allMatch(crc -> crc == parquet.footerChecksum())
+                : pins.checksumOf(number).stream().allMatch(crc -> crc == file.checksum());
+        if (!isSound) {
+            throw new Failures.Changed("its checksum is another");
         }
     }
 
@@ -150,8 +151,11 @@ final class SplitQueue implements AutoCloseable {
     }
 
     private RuntimeException failure(int index, RuntimeException cause) {
-        Source.PinnedFile file = source.files().get(splits.get(index).file());
-        return Failures.of(file.path(), ReckonException.Kind.UNREADABLE, cause);
+        int number = splits.get(index).file();
+        Source.PinnedFile file = source.files().get(number);
+        return pins.runOf(number)
+                .flatMap(key -> PublishedFile.lost(key, file.path(), store.locationOf(file), cause))
+                .orElseGet(() -> Failures.of(file.path(), ReckonException.Kind.UNREADABLE, cause));
     }
 
     /** An object that is only opened holds nothing. The last split goes first, or it would be given the others' room. */

@@ -7,8 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.catalog.ReadOptions;
@@ -50,7 +52,8 @@ final class CsvSurvey {
         this.options = CsvOptions.of(options);
     }
 
-    Survey of(List<Store.Entry> entries) {
+    /** @param likely if the asker knows which files can vote */
+    Survey of(List<Store.Entry> entries, @Nullable Set<String> likely, Runnable onFile) {
         List<Unreadable> unreadable = new ArrayList<>();
         List<Found> files = Unreadable.without(
                 store,
@@ -63,13 +66,15 @@ final class CsvSurvey {
                                         ? entry.version()
                                         : Fingerprint.ofCsv(file).text(),
                                 shared(CsvOutline.of(file, options)))),
+                onFile,
                 unreadable);
         vote(
                 CsvVoters.among(
                         files,
                         file -> file.entry.path(),
                         file -> file.outline.rows() > 0,
-                        file -> file.outline.dialect()),
+                        file -> file.outline.dialect(),
+                        file -> likely == null || likely.contains(file.entry.path())),
                 options.samplesMore() ? BYTES_OF_A_LARGE_SAMPLE : BYTES_OF_A_SAMPLE);
         return survey(files, unreadable);
     }

@@ -22,6 +22,12 @@ public final class CsvVoters {
 
     private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
+    private static final Comparator<String> ORDER = Comparator.<String>comparingLong(path -> path.hashCode() * SCATTER)
+            .thenComparing(Comparator.naturalOrder());
+
+    /** Some files have only a header. */
+    private static final int SPARE = 3;
+
     private CsvVoters() {}
 
     /** By a column's key, what the voters of a whole source found. Those that each site had besides do not count. */
@@ -30,22 +36,31 @@ public final class CsvVoters {
                         files,
                         file -> file.file().path(),
                         AgreedFile::hasRows,
-                        file -> Objects.requireNonNull(file.layout().csv()))
+                        file -> Objects.requireNonNull(file.layout().csv()),
+                        _ -> true)
                 .stream()
                 .flatMap(voter -> voter.layout().fields().stream())
                 .collect(Collectors.groupingBy(field -> Layout.keyOf(field.name())));
     }
 
+    /** If {@link #COUNT} of these have records, no other file votes except as the first of its dialect. */
+    static Set<String> likely(List<String> paths) {
+        return paths.stream().sorted(ORDER).limit(COUNT + SPARE).collect(Collectors.toSet());
+    }
+
     static <T> List<T> among(
-            List<T> files, Function<T, String> path, Predicate<T> hasRecords, Function<T, CsvDialect> dialect) {
-        Comparator<T> order = Comparator.<T, Boolean>comparing(file -> !hasRecords.test(file))
-                .thenComparingLong(file -> path.apply(file).hashCode() * SCATTER)
-                .thenComparing(path);
+            List<T> files,
+            Function<T, String> path,
+            Predicate<T> hasRecords,
+            Function<T, CsvDialect> dialect,
+            Predicate<T> isLikely) {
+        Comparator<T> order =
+                Comparator.<T, Boolean>comparing(file -> !hasRecords.test(file)).thenComparing(path, ORDER);
         List<T> sorted = files.stream().sorted(order).toList();
         Set<CsvDialect> seen = new HashSet<>();
         List<T> voters = new ArrayList<>();
         for (T file : sorted) {
-            if (seen.add(dialect.apply(file)) || voters.size() < COUNT) {
+            if (seen.add(dialect.apply(file)) || (voters.size() < COUNT && isLikely.test(file))) {
                 voters.add(file);
             }
         }

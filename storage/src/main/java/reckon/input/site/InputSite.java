@@ -1,9 +1,13 @@
 package reckon.input.site;
 
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.pin.Pin;
+import reckon.input.store.Store;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -12,6 +16,14 @@ import reckon.plan.SourceSpec;
 public interface InputSite {
     /** Describes the files that match. Having none is no error, since another site may have them. */
     Survey survey(SurveyRequest request);
+
+    /** @param onFirst may be given the survey of the first file alone, if that comes much sooner */
+    default Survey survey(SurveyRequest request, Consumer<Survey> onFirst) {
+        return survey(request);
+    }
+
+    /** @param spec with one glob */
+    Store.Level levelOf(String root, SourceSpec spec, String folder);
 
     Sample sample(SampleRequest request);
 
@@ -22,28 +34,48 @@ public interface InputSite {
      * @param root a folder or an {@code s3://} address
      * @param spec of a table, one that has the paths of its files for globs
      * @param published the files of a source that reads earlier runs, each once and sorted by path
-     * @param listed if the asker has made the listing, the objects of it to describe, sorted by path
+     * @param listed if the asker has made the listing, the files of it to describe, sorted by path
+     * @param folders if only these are to be listed
+     * @param voters if the asker has made the listing, the {@link CsvVoters#likely} ones
      */
     record SurveyRequest(
             String root,
             SourceSpec spec,
             List<PublishedFile> published,
-            @Nullable List<ListedObject> listed) {
+            @Nullable List<ListedFile> listed,
+            @Nullable List<String> folders,
+            @Nullable Set<String> voters) {
         public SurveyRequest(String root, SourceSpec spec) {
             this(root, spec, List.of());
         }
 
         public SurveyRequest(String root, SourceSpec spec, List<PublishedFile> published) {
-            this(root, spec, published, null);
+            this(root, spec, published, null, null, null);
         }
 
-        SurveyRequest of(List<ListedObject> objects) {
-            return new SurveyRequest(root, spec, published, objects);
+        SurveyRequest of(List<ListedFile> objects) {
+            return new SurveyRequest(root, spec, published, objects, null, voters);
+        }
+
+        SurveyRequest withVoters(Set<String> likely) {
+            return new SurveyRequest(root, spec, published, listed, folders, likely);
+        }
+
+        public SurveyRequest within(@Nullable List<String> some) {
+            return new SurveyRequest(root, spec, published, listed, some, voters);
         }
     }
 
-    /** @param version its ETag */
-    record ListedObject(String path, long bytes, String version) {}
+    /** A {@link Store.Entry} without its place, which can differ from machine to machine. */
+    record ListedFile(String path, long bytes, long modifiedMillis, String version, Origin origin) {
+        static ListedFile of(Store.Entry entry) {
+            return new ListedFile(entry.path(), entry.bytes(), entry.modifiedMillis(), entry.version(), entry.origin());
+        }
+
+        Store.Entry entry() {
+            return new Store.Entry(path, bytes, modifiedMillis, version, origin, null);
+        }
+    }
 
     /** @param files sorted by path */
     record Survey(List<SurveyedFile> files, List<Layout> layouts, List<Unreadable> unreadable) {
@@ -80,6 +112,12 @@ public interface InputSite {
     record SampleRequest(
             String root, boolean published, Pin pin, List<Source.Field> fields, int piece, int rows, long bytes) {}
 
-    /** @param parquet a whole Parquet file */
-    record Sample(byte[] parquet) {}
+    /** @param bounds by field, the least and the greatest value of the whole file, where its footer has them */
+    record Sample(Form form, byte[] rows, SortedMap<String, List<Long>> bounds) {
+        public enum Form {
+            /** A whole file. */
+            PARQUET,
+            PAGE
+        }
+    }
 }

@@ -14,10 +14,12 @@ import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.csv.Unpacked;
 import reckon.input.pin.ETags;
+import reckon.input.pin.Fingerprint;
 import reckon.input.pin.ReadHash;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.parquet.ByteRange;
+import reckon.parquet.Footer;
 import reckon.plan.Lists;
 import reckon.plan.night.FileRead;
 
@@ -35,7 +37,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
      * @param version the ETag that it had when it was read, or empty
      * @param starts the lengths of those of its starts, unpacked, of which digests are wanted
      * @param mayGrow whether to look for its writer
-     * @param digest if one of all its bytes is wanted
+     * @param digest if one is wanted
      */
     public record Wanted(
             String path,
@@ -54,7 +56,10 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     }
 
     /** @param bytes how many there are thought to be */
-    public record Digest(String algorithm, long bytes) {}
+    public record Digest(String algorithm, long bytes) {
+        /** In place of a hash's name: the {@link Fingerprint} of a Parquet file's footer. */
+        public static final String FOOTER = "footer";
+    }
 
     /**
      * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
@@ -142,6 +147,9 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
 
     private static String checksumOf(Store store, Store.Entry entry, Digest digest) {
         try (OpenFile file = store.open(entry)) {
+            if (digest.algorithm().equals(Digest.FOOTER)) {
+                return Fingerprint.ofFooter(Footer.bytesOf(file)).text();
+            }
             file.foresee(List.of(List.of(new ByteRange(0, file.size()))));
             return HexFormat.of().formatHex(file.digest(digest.algorithm(), 0, file.size()));
         }

@@ -5,14 +5,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import reckon.input.Database;
 import reckon.input.Failures;
 import reckon.input.catalog.PublishedChecks;
 import reckon.input.catalog.ReadOptions;
+import reckon.input.scan.QuickSampler;
 import reckon.input.scan.Sampler;
 import reckon.input.store.Glob;
 import reckon.input.store.InputRoots;
@@ -20,7 +23,9 @@ import reckon.input.store.OpenFile;
 import reckon.input.store.Scratch;
 import reckon.input.store.Store;
 import reckon.input.table.TableFolder;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 
 /** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
 public final class LocalSite implements InputSite, AutoCloseable {
@@ -62,38 +67,47 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     @Override
     public Survey survey(SurveyRequest request) {
-        List<Unreadable> failure = new ArrayList<>();
-        return Unreadable.unless("", () -> describe(request), failure::add)
-                .orElseGet(() -> new Survey(List.of(), List.of(), failure));
+        return survey(request, () -> {});
     }
 
-    private Survey describe(SurveyRequest request) {
+    /** @param onFile is told of each file that has been read, by any thread */
+    public Survey survey(SurveyRequest request, Runnable onFile) {
+        List<Unreadable> others = new ArrayList<>();
+        return Unreadable.unless("", () -> describe(request, list(request, others::add), onFile), others::add)
+                .orElseGet(() -> new Survey(List.of(), List.of()))
+                .after(others);
+    }
+
+    /** The files that a survey would describe, which this node may read. */
+    List<Store.Entry> list(SurveyRequest request, Consumer<Unreadable> onForeign) {
         check(request.root(), request.spec().published(), List.of());
         Store store = stores.apply(request.root(), request.spec().published());
-        List<ListedObject> listed = request.listed();
-        List<Unreadable> foreign = new ArrayList<>();
+        List<ListedFile> listed = request.listed();
         List<Store.Entry> entries = listed == null
-                ? entriesOf(request, store, foreign::add)
+                ? entriesOf(request, store, onForeign)
                 : listed.stream()
-                        .map(object -> new Store.Entry(object.path(), object.bytes(), 0, object.version()))
+                        .flatMap(file -> Unreadable.unless(
+                                file.path(),
+                                () -> Failures.reading(file.path(), () -> store.locate(file.entry())),
+                                onForeign)
+                                .stream())
                         .toList();
         check(request.root(), request.spec().published(), entries);
-        ReadOptions options = new ReadOptions(request.spec(), database);
-        Survey survey = switch (request.spec().format()) {
-            case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
-            case CSV -> new CsvSurvey(store, options).of(entries);
-        };
-        return survey.after(foreign);
+        return entries;
     }
 
-    /** The objects that a survey of input in a bucket would describe. */
-    List<ListedObject> list(SurveyRequest request, Consumer<Unreadable> onForeign) {
-        check(request.root(), false, List.of());
-        List<Store.Entry> entries = entriesOf(request, stores.apply(request.root(), false), onForeign);
-        check(request.root(), false, entries);
-        return entries.stream()
-                .map(entry -> new ListedObject(entry.path(), entry.bytes(), entry.version()))
-                .toList();
+    /** @param entries some that {@link #list} has given */
+    Survey describe(SurveyRequest request, List<Store.Entry> entries) {
+        return describe(request, entries, () -> {});
+    }
+
+    private Survey describe(SurveyRequest request, List<Store.Entry> entries, Runnable onFile) {
+        Store store = stores.apply(request.root(), request.spec().published());
+        ReadOptions options = new ReadOptions(request.spec(), database);
+        return switch (request.spec().format()) {
+            case PARQUET -> new ParquetSurvey(store, options, database).of(entries, onFile);
+            case CSV -> new CsvSurvey(store, options).of(entries, request.voters(), onFile);
+        };
     }
 
     private List<Store.Entry> entriesOf(SurveyRequest request, Store store, Consumer<Unreadable> onForeign) {
@@ -101,24 +115,46 @@ public final class LocalSite implements InputSite, AutoCloseable {
             return TableFolder.entries(store, request.spec().globs());
         }
         List<Glob> globs = Glob.allOf(request.spec());
+        List<String> folders = request.folders();
         try {
             return request.spec().published()
                     ? checks.entries(store, request.published())
-                    : store.list(globs, onForeign);
+                    : store.list(folders == null ? globs : Lists.map(folders, globs.getFirst()::within), onForeign);
         } catch (UncheckedIOException e) {
             throw Failures.of(globs + " under " + request.root(), ReckonException.Kind.DATA, e);
         }
     }
 
     @Override
+    public Store.Level levelOf(String root, SourceSpec spec, String folder) {
+        check(root, false, folder.isEmpty() ? List.of() : List.of(new Store.Entry(folder, 0, 0, "")));
+        return stores.apply(root, false).levelOf(folder, Glob.allOf(spec).getFirst());
+    }
+
+    @Override
     public Sample sample(SampleRequest request) {
+        return sample(request, _ -> Optional.empty());
+    }
+
+    /** The same rows, by a {@link QuickSampler} if it can. */
+    public Sample sampleOnWorker(SampleRequest request) {
+        return sample(request, file -> QuickSampler.take(request, file));
+    }
+
+    private Sample sample(SampleRequest request, Function<OpenFile, Optional<Sample>> quick) {
         check(request.root(), request.published(), List.of(request.pin().entry()));
         Store store = stores.apply(request.root(), request.published());
         return Failures.reading(request.pin().file().path(), () -> {
             try (OpenFile file = store.open(request.pin().entry())) {
-                return new Sampler(request, file, databaseFor(store)).take();
+                return quick.apply(file).orElseGet(() -> new Sampler(request, file, databaseFor(store)).take());
             }
         });
+    }
+
+    /** Takes as long as a sample, and is best done before the first is asked for. */
+    public void prepareSamples(String root) {
+        check(root, false, List.of());
+        var _ = databaseFor(stores.apply(root, false)).text("1");
     }
 
     @Override

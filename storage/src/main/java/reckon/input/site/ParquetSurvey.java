@@ -49,6 +49,7 @@ final class ParquetSurvey {
     private final boolean ofTable;
     private final Map<List<Object>, Group> groups = new HashMap<>();
     private long schemaBytes;
+    private volatile @Nullable Group last;
 
     private record Found(Store.Entry entry, String fingerprint, long glimpse, long rows, int pieces, Group group) {}
 
@@ -67,7 +68,7 @@ final class ParquetSurvey {
             storedBytes = new long[columns.size()];
         }
 
-        void add(Footer footer) {
+        synchronized void add(Footer footer) {
             filesWithRows += footer.rows() > 0 ? 1 : 0;
             for (Footer.RowGroup group : footer.groups()) {
                 double times = (double) footer.rows() / Math.max(1, group.rows());
@@ -87,12 +88,12 @@ final class ParquetSurvey {
         this.database = database;
     }
 
-    Survey of(List<Store.Entry> entries) {
+    Survey of(List<Store.Entry> entries, Runnable onFile) {
         SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
         List<SurveyedFile> files = new ArrayList<>();
         List<Unreadable> unreadable = new ArrayList<>();
         for (Found found : Unreadable.without(
-                store, entries, entry -> Failures.reading(entry.path(), () -> read(entry)), unreadable)) {
+                store, entries, entry -> Failures.reading(entry.path(), () -> read(entry)), onFile, unreadable)) {
             files.add(new SurveyedFile(
                     found.entry().path(),
                     found.entry().bytes(),
@@ -134,8 +135,19 @@ final class ParquetSurvey {
         }
     }
 
-    private synchronized Group add(Footer footer, Map<String, String> units) {
-        Group group = groups.computeIfAbsent(List.of(footer.columns(), units), _ -> {
+    /** Nearly always it is that of the file before, which the schema's bytes tell faster than its columns. */
+    private Group add(Footer footer, Map<String, String> units) {
+        Group group = last;
+        if (group == null || !group.schema.equals(footer.schema()) || !group.units.equals(units)) {
+            group = groupOf(footer, units);
+            last = group;
+        }
+        group.add(footer);
+        return group;
+    }
+
+    private synchronized Group groupOf(Footer footer, Map<String, String> units) {
+        return groups.computeIfAbsent(List.of(footer.columns(), units), _ -> {
             schemaBytes += footer.schema().remaining();
             if (schemaBytes > MAX_SCHEMA_BYTES) {
                 throw new ReckonException(
@@ -145,8 +157,14 @@ final class ParquetSurvey {
             }
             return new Group(footer, units);
         });
-        group.add(footer);
-        return group;
+    }
+
+    /** Of files that are not opened, since their manifests describe them. */
+    Layout layoutOf(Footer empty, int filesWithRows, long[] storedBytes) {
+        Group group = new Group(empty, Map.of());
+        group.filesWithRows = filesWithRows;
+        System.arraycopy(storedBytes, 0, group.storedBytes, 0, storedBytes.length);
+        return layout(group);
     }
 
     private Layout layout(Group group) {

@@ -2,117 +2,181 @@ package reckon.input.site;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.BiPredicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
+import reckon.input.store.Store;
 import reckon.plan.Lists;
-import reckon.s3.S3Address;
+import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 
 /**
- * Has the workers read the footers and heads of a bucket's files, each a share of one listing. A share whose worker
- * fails or is late is read here, so no file is left out, and an error is the same as without workers.
+ * Has the workers open the files of an input that every node can read, each a share of one listing. The asker only
+ * lists, and looks at sizes and times.
  */
 public final class SpreadSite implements InputSite {
-    private static final Logger LOG = LoggerFactory.getLogger(SpreadSite.class);
+    /** The cause of a failure that says nothing of the input: no worker has answered. */
+    public static final class Silence extends Exception {
+        private static final long serialVersionUID = 1;
+    }
 
     /** As many as one site reads at once. */
     private static final int LEAST_SHARE = 32;
 
+    /** So that the faster workers take more of a long listing. */
+    private static final int LARGEST_SHARE = 2048;
+
     private static final long LEAST_SHARE_BYTES = 32 << 20;
-    private static final Duration LEAST_GRACE = Duration.ofSeconds(1);
+    private static final long USUAL_BYTES_A_SECOND = 100_000_000;
+    private static final Duration PATIENCE = Duration.ofMillis(500);
 
     private final LocalSite local;
-    private final SortedMap<String, RemoteSite> workers;
+    private final Supplier<SortedMap<String, RemoteSite>> find;
+    private final LongSupplier clockNanos;
+    private List<RemoteSite> workers = List.of();
+    private final Set<RemoteSite> laggards = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger turn = new AtomicInteger();
 
     public SpreadSite(LocalSite local, SortedMap<String, RemoteSite> workers) {
+        this(local, () -> workers);
+    }
+
+    /** @param workers is asked when the first file has to be opened */
+    public SpreadSite(LocalSite local, Supplier<SortedMap<String, RemoteSite>> workers) {
+        this(local, workers, System::nanoTime);
+    }
+
+    SpreadSite(LocalSite local, Supplier<SortedMap<String, RemoteSite>> workers, LongSupplier clockNanos) {
         this.local = local;
-        this.workers = workers;
+        this.find = workers;
+        this.clockNanos = clockNanos;
+    }
+
+    private synchronized List<RemoteSite> workers() {
+        if (workers.isEmpty()) {
+            workers = List.copyOf(find.get().values());
+        }
+        return workers;
     }
 
     @Override
     public Survey survey(SurveyRequest request) {
-        if (!S3Address.matches(request.root()) || request.spec().published()) {
-            return local.survey(request);
-        }
-        List<Unreadable> foreign = new ArrayList<>();
-        return survey(request, local.list(request, foreign::add)).after(foreign);
+        return listAndSurvey(request, _ -> {});
     }
 
-    private Survey survey(SurveyRequest request, List<ListedObject> objects) {
-        Map<String, List<ListedObject>> shares = dealt(objects, objects.size() / LEAST_SHARE);
-        int helpers = shares.size();
-        if (helpers < 2) {
-            return local.survey(request.of(objects));
-        }
-        List<Survey> surveys = ask(
-                shares, (worker, share) -> worker.survey(List.of(request.of(share))), (_, answer) -> isWhole(answer));
-        if (!shares.isEmpty()) {
-            LOG.info("{} of {} workers did not survey their share of {}", shares.size(), helpers, request.root());
-            surveys.add(local.survey(request.of(shares.values().stream()
-                    .flatMap(List::stream)
-                    .sorted(Comparator.comparing(ListedObject::path))
-                    .toList())));
-        }
-        return joined(surveys);
+    @Override
+    public Survey survey(SurveyRequest request, Consumer<Survey> onFirst) {
+        return listAndSurvey(request, entries -> {
+            if (entries.size() > LEAST_SHARE) {
+                SurveyRequest first = request.of(List.of(ListedFile.of(entries.getFirst())));
+                var _ = workers()
+                        .getLast()
+                        .survey(List.of(first))
+                        .thenAccept(answer -> answer.map(List::getFirst).ifPresent(onFirst));
+            }
+        });
     }
 
-    private <T> Map<String, List<T>> dealt(List<T> files, long mostWorkers) {
-        List<String> helpers = workers.keySet().stream().limit(mostWorkers).toList();
-        Map<String, List<T>> shares = new HashMap<>();
-        for (int i = 0; i < files.size() && !helpers.isEmpty(); i++) {
-            shares.computeIfAbsent(helpers.get(i % helpers.size()), _ -> new ArrayList<>())
-                    .add(files.get(i));
+    private Survey listAndSurvey(SurveyRequest request, Consumer<List<Store.Entry>> onListed) {
+        if (request.spec().published()) {
+            return joined(spread(
+                    dealt(request.published(), sharesFor(request.published().size())),
+                    PATIENCE,
+                    (worker, share) -> worker.survey(List.of(new SurveyRequest(request.root(), request.spec(), share)))
+                            .thenApply(answer -> answer.map(List::getFirst)),
+                    SpreadSite::faultsIn));
+        }
+        List<Unreadable> others = new ArrayList<>();
+        return Unreadable.unless(
+                        "",
+                        () -> {
+                            List<Store.Entry> entries = local.list(request, others::add);
+                            onListed.accept(entries);
+                            return describe(request, entries);
+                        },
+                        others::add)
+                .orElseGet(() -> new Survey(List.of(), List.of()))
+                .after(others);
+    }
+
+    private int sharesFor(int files) {
+        return Math.max(Math.min(workers().size(), files / LEAST_SHARE), Math.ceilDiv(files, LARGEST_SHARE));
+    }
+
+    /** Finding a CSV file's types takes far longer than its outline, so not every share has voters of its own. */
+    private Survey describe(SurveyRequest request, List<Store.Entry> entries) {
+        if (entries.isEmpty()) {
+            return local.describe(request, entries);
+        }
+        if (request.spec().format() != SourceSpec.Format.CSV) {
+            return inShares(request, entries);
+        }
+        Set<String> likely = CsvVoters.likely(Lists.map(entries, Store.Entry::path));
+        Survey survey = inShares(request.withVoters(likely), entries);
+        long voted = survey.files().stream()
+                .filter(file -> file.rows() > 0 && likely.contains(file.path()))
+                .count();
+        return voted >= CsvVoters.COUNT || likely.size() == entries.size() ? survey : inShares(request, entries);
+    }
+
+    private Survey inShares(SurveyRequest request, List<Store.Entry> entries) {
+        return joined(spread(
+                dealt(entries, sharesFor(entries.size())),
+                PATIENCE,
+                (worker, share) -> worker.survey(List.of(request.of(Lists.map(share, ListedFile::of))))
+                        .thenApply(answer -> answer.map(List::getFirst)),
+                SpreadSite::faultsIn));
+    }
+
+    private static int faultsIn(List<?> share, Survey answer) {
+        return answer.unreadable().isEmpty()
+                ? 0
+                : Math.max(1, share.size() - answer.files().size());
+    }
+
+    /** At least one share, each in the files' order. */
+    private static <T> List<List<T>> dealt(List<T> files, int count) {
+        List<List<T>> shares = new ArrayList<>(List.of(new ArrayList<>()));
+        for (int i = 0; i < files.size(); i++) {
+            if (i == shares.size() && i < count) {
+                shares.add(new ArrayList<>());
+            }
+            shares.get(i % shares.size()).add(files.get(i));
         }
         return shares;
     }
 
-    /** Takes away the shares that are answered. Once half have replied, the others get twice as long again. */
-    private <S, A> List<A> ask(
-            Map<String, S> shares,
-            BiFunction<RemoteSite, S, CompletableFuture<Optional<List<A>>>> request,
-            BiPredicate<S, List<A>> isWhole) {
-        Replies<List<A>> replies = new Replies<>();
-        shares.forEach((worker, share) ->
-                replies.expect(worker, request.apply(Objects.requireNonNull(workers.get(worker)), share)));
-        int half = shares.size() / 2;
-        List<A> answers = new ArrayList<>();
-        long startNanos = System.nanoTime();
-        long limitNanos = Long.MAX_VALUE;
-        for (long elapsed = 0; replies.outstanding() > 0 && elapsed < limitNanos; ) {
-            replies.next(limitNanos - elapsed)
-                    .filter(reply -> !reply.call().isCompletedExceptionally())
-                    .ifPresent(reply -> reply.answer()
-                            .filter(answer -> isWhole.test(Objects.requireNonNull(shares.get(reply.machine())), answer))
-                            .ifPresent(answer -> {
-                                answers.addAll(answer);
-                                shares.remove(reply.machine());
-                            }));
-            elapsed = System.nanoTime() - startNanos;
-            if (replies.outstanding() <= half) {
-                limitNanos = Math.min(limitNanos, elapsed + Math.max(2 * elapsed, LEAST_GRACE.toNanos()));
-            }
-        }
-        return answers;
+    /** Each call begins with the workers after those of the one before, and avoids any that has let an earlier one down. */
+    private <S, A> List<A> spread(
+            List<S> shares,
+            Duration patience,
+            BiFunction<RemoteSite, S, CompletableFuture<Optional<A>>> ask,
+            ToIntBiFunction<S, A> faultsIn) {
+        List<RemoteSite> order = new ArrayList<>(workers());
+        Collections.rotate(order, -turn.getAndAdd(shares.size()));
+        Dealer<S, A> dealer = new Dealer<>(order, laggards, ask, faultsIn, clockNanos);
+        List<Optional<A>> answers = dealer.deal(shares, patience);
+        laggards.addAll(dealer.laggards());
+        return Lists.map(
+                answers,
+                answer -> answer.orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.TRANSIENT,
+                        "No worker has answered a request to read the input.",
+                        new Silence())));
     }
 
-    /** What a worker could not read may be that worker's fault. */
-    private static boolean isWhole(List<Survey> answer) {
-        return answer.stream().allMatch(survey -> survey.unreadable().isEmpty());
-    }
-
-    /** The order of the answers must not show. */
     private static Survey joined(List<Survey> surveys) {
-        surveys.sort(Comparator.comparing(survey ->
-                survey.files().isEmpty() ? "" : survey.files().getFirst().path()));
         List<SurveyedFile> files = new ArrayList<>();
         List<Layout> layouts = new ArrayList<>();
         for (Survey survey : surveys) {
@@ -140,25 +204,35 @@ public final class SpreadSite implements InputSite {
     }
 
     @Override
-    public Sample sample(SampleRequest request) {
-        return local.sample(request);
+    public Store.Level levelOf(String root, SourceSpec spec, String folder) {
+        return local.levelOf(root, spec, folder);
     }
 
-    /** Listed checksums take a reading of every byte, so the workers share that too, in a folder as in a bucket. */
+    @Override
+    public Sample sample(SampleRequest request) {
+        return spread(List.of(request), PATIENCE, RemoteSite::sample, (_, _) -> 0)
+                .getFirst();
+    }
+
+    /** What takes no reading is answered here. */
     @Override
     public List<Inspection.Found> inspect(Inspection inspection) {
-        Map<String, List<Inspection.Wanted>> shares =
-                dealt(inspection.files(), inspection.bytesToRead() / LEAST_SHARE_BYTES);
-        if (shares.size() < 2 || inspection.files().stream().anyMatch(file -> file.digest() == null)) {
+        long bytes = inspection.bytesToRead();
+        if (bytes == 0) {
             return local.inspect(inspection);
         }
-        List<Inspection.Found> found = ask(
-                shares,
-                (worker, share) -> worker.inspect(new Inspection(inspection.root(), share, true)),
-                (share, answer) ->
-                        answer.size() == share.size() && answer.stream().allMatch(file -> file.failure() == null));
-        List<Inspection.Wanted> rest =
-                shares.values().stream().flatMap(List::stream).toList();
-        return Lists.join(found, local.inspect(new Inspection(inspection.root(), rest, true)));
+        List<Inspection> shares = Lists.map(
+                dealt(inspection.files(), (int) Math.min(workers().size(), bytes / LEAST_SHARE_BYTES)),
+                files -> new Inspection(inspection.root(), files, true));
+        return spread(
+                        shares,
+                        PATIENCE.plusSeconds(bytes / shares.size() / USUAL_BYTES_A_SECOND),
+                        RemoteSite::inspect,
+                        (share, answer) -> share.files().size()
+                                - Lists.filter(answer, file -> file.failure() == null)
+                                        .size())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 }

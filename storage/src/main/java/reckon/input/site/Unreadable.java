@@ -38,12 +38,17 @@ public record Unreadable(String path, ReckonException.Kind kind, String message,
 
     /** What the readable ones give, in their order. */
     static <T> List<T> without(
-            Store store, List<Store.Entry> entries, Function<Store.Entry, T> read, List<Unreadable> others) {
+            Store store,
+            List<Store.Entry> entries,
+            Function<Store.Entry, T> read,
+            Runnable onFile,
+            List<Unreadable> others) {
         SortedMap<String, Unreadable> failed = new ConcurrentSkipListMap<>();
-        List<Optional<T>> results = Parallel.map(
-                entries,
-                store.parallelism(),
-                entry -> unless(entry.path(), () -> read.apply(entry), copy -> failed.put(copy.path(), copy)));
+        List<Optional<T>> results = Parallel.map(entries, store.parallelism(), entry -> {
+            Optional<T> result = unless(entry.path(), () -> read.apply(entry), copy -> failed.put(copy.path(), copy));
+            onFile.run();
+            return result;
+        });
         others.addAll(failed.values());
         return results.stream().flatMap(Optional::stream).toList();
     }

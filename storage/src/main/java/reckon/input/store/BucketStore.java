@@ -1,17 +1,27 @@
 package reckon.input.store;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Parallel;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.fetch.Window;
 import reckon.input.site.Unreadable;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.Source.PinnedFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -19,6 +29,8 @@ import reckon.s3.S3Store;
 public final class BucketStore implements Store {
     /** A published file lies where its manifest says, so its version is its address, this mark and its ETag. */
     private static final String AFTER_ADDRESS = "\n";
+
+    private static final int LISTINGS_CHECKED_AT_ONCE = 8;
 
     private final S3Store s3;
     private final S3Address root;
@@ -45,54 +57,98 @@ public final class BucketStore implements Store {
 
     @Override
     public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
-        SortedMap<String, Entry> found = new TreeMap<>();
-        for (Glob glob : globs) {
-            Listing listing = new Listing(this, glob, root.folderPrefix());
-            forEach(glob.prefix(), entry -> {
-                listing.notice(entry.path());
-                listing.pass(entry.path());
-                if (glob.matches(entry.path()) && !entry.path().endsWith("/")) {
-                    listing.add(entry);
-                }
-            });
-            found.putAll(listing.checked(
-                    log -> {
-                        if (log.startsWith(Listing.UP)) {
-                            exploreAbove(log, listing);
-                        } else if (!log.startsWith(glob.prefix())) {
-                            forEach(log, entry -> listing.notice(entry.path()));
-                        }
-                    },
-                    parallelism(),
-                    onForeign));
+        List<Listing> listings = Lists.map(globs, glob -> new Listing(this, glob, root.folderPrefix()));
+        TreeMap<String, List<Listing>> byPrefix = new TreeMap<>();
+        for (Listing listing :
+                listings.stream().sorted(Comparator.comparing(Listing::prefix)).toList()) {
+            boolean isCovered = !byPrefix.isEmpty() && listing.prefix().startsWith(byPrefix.lastKey());
+            byPrefix.computeIfAbsent(isCovered ? byPrefix.lastKey() : listing.prefix(), _ -> new ArrayList<>())
+                    .add(listing);
         }
+        var _ = Parallel.map(List.copyOf(byPrefix.entrySet()), parallelism(), group -> {
+            forEach(group.getKey(), entry -> group.getValue().forEach(listing -> listing.offer(entry)));
+            return group;
+        });
+        Map<String, CompletableFuture<List<String>>> logs = new ConcurrentHashMap<>();
+        List<List<Unreadable>> foreign = Lists.map(globs, _ -> new ArrayList<>());
+        Map<String, Entry> found = new TreeMap<>();
+        Parallel.map(IntStream.range(0, globs.size()).boxed().toList(), LISTINGS_CHECKED_AT_ONCE, index -> {
+                    Listing listing = listings.get(index);
+                    return listing.checked(
+                            log -> explore(
+                                    log, listing, Objects.requireNonNull(byPrefix.floorKey(listing.prefix())), logs),
+                            parallelism(),
+                            foreign.get(index)::add);
+                })
+                .forEach(found::putAll);
+        foreign.forEach(own -> own.forEach(onForeign));
         return List.copyOf(found.values());
     }
 
-    private void exploreAbove(String log, Listing listing) {
-        String name = log.replace(Listing.UP, "");
-        List<String> names = List.of(root.folderPrefix().split("/"));
-        int levels = (log.length() - name.length()) / Listing.UP.length();
-        String prefix = Stream.concat(names.stream().limit(names.size() - levels), Stream.of(name))
-                .collect(Collectors.joining("/"));
-        try {
-            s3.forEach(
-                    root.bucket(),
-                    prefix,
-                    object -> listing.notice(log + object.address().key().substring(prefix.length())));
-        } catch (ReckonException e) {
-            // Credentials may reach no further than the input.
-            if (e.kind().isTransient()) {
-                throw e;
-            }
+    @Override
+    public Level levelOf(String folder, Glob glob) {
+        S3Address address = folder.isEmpty() ? root : root.resolve(folder);
+        return Level.of(
+                glob,
+                s3.children(address)
+                        .filter(key -> !key.equals(address.folderPrefix()))
+                        .map(key -> key.substring(root.folderPrefix().length()))
+                        .iterator());
+    }
+
+    /**
+     * @param listed the prefix of the paths that it has been offered
+     * @param known the paths in each log that any of the listings has asked for
+     */
+    private void explore(
+            String log, Listing listing, String listed, Map<String, CompletableFuture<List<String>>> known) {
+        if (log.startsWith(Listing.UP) || !log.startsWith(listed)) {
+            Parallel.await(known.computeIfAbsent(log, _ -> Parallel.start("input-log", () -> pathsIn(log))))
+                    .forEach(listing::notice);
         }
     }
 
-    private void forEach(String prefix, Consumer<Entry> action) {
-        s3.forEach(root.bucket(), root.folderPrefix() + prefix, object -> {
-            String path = object.address().key().substring(root.folderPrefix().length());
-            action.accept(new Entry(path, object.bytes(), 0, object.version()));
-        });
+    private List<String> pathsIn(String log) {
+        String name = log.replace(Listing.UP, "");
+        List<String> names = List.of(root.folderPrefix().split("/"));
+        int levels = (log.length() - name.length()) / Listing.UP.length();
+        String prefix = levels == 0
+                ? root.folderPrefix() + log
+                : Stream.concat(names.stream().limit(names.size() - levels), Stream.of(name))
+                        .collect(Collectors.joining("/"));
+        try {
+            return Lists.map(
+                    s3.list(root.bucket(), prefix),
+                    object -> log + object.address().key().substring(prefix.length()));
+        } catch (ReckonException e) {
+            // Credentials may reach no further than the input.
+            if (levels == 0 || e.kind().isTransient()) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
+
+    /** @param action is called by several threads */
+    private void forEach(String path, Consumer<Entry> action) {
+        String prefix = root.folderPrefix() + path;
+        KeyRanges.Pages pages = new KeyRanges.Pages() {
+            @Override
+            public S3Store.Page objects(String after, @Nullable String token) {
+                return s3.page(root.bucket(), prefix, after, token);
+            }
+
+            @Override
+            public List<String> folders(String above, String after) {
+                return s3.foldersAfter(root.bucket(), above, after);
+            }
+        };
+        new KeyRanges(prefix, pages, object -> {
+                    String found =
+                            object.address().key().substring(root.folderPrefix().length());
+                    action.accept(new Entry(found, object.bytes(), 0, object.version()));
+                })
+                .list();
     }
 
     @Override
@@ -113,8 +169,18 @@ public final class BucketStore implements Store {
     }
 
     @Override
+    public String anyVersionOf(PublishedFile file) {
+        return file.written().location() + AFTER_ADDRESS;
+    }
+
+    @Override
+    public String locationOf(PinnedFile file) {
+        return file.fingerprint().split(AFTER_ADDRESS, -1)[0];
+    }
+
+    @Override
     public OpenFile open(Entry entry) {
-        String[] version = entry.version().split(AFTER_ADDRESS);
+        String[] version = entry.version().split(AFTER_ADDRESS, -1);
         S3Address address = published ? S3Address.parse(version[0]) : root.resolve(entry.path());
         return new BucketFile(s3, address, version[version.length - 1], entry.bytes(), window.orElseGet(Window::new));
     }

@@ -4,7 +4,6 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -15,13 +14,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reckon.input.Failures;
+import reckon.input.Parallel;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.site.Origin;
 import reckon.input.site.Unreadable;
 import reckon.plan.ReckonException;
+import reckon.plan.Source.PinnedFile;
 
 /** A local or mounted folder. Links are followed as long as they stay inside it. */
 public final class FolderStore implements Store {
@@ -36,10 +39,11 @@ public final class FolderStore implements Store {
         SortedMap<String, Entry> found = new TreeMap<>();
         try {
             for (Glob glob : globs) {
+                String start = glob.start().replaceFirst("/\\z", "");
                 // A folder that cannot be examined must not pass for an empty one.
-                if (!Files.notExists(root.resolve(glob.prefix()))) {
+                if (!Files.notExists(root.resolve(start))) {
                     Listing listing = new Listing(this, glob, root.toRealPath().toString());
-                    visit(confined(glob.prefix()), glob.prefix(), glob, listing);
+                    visit(confined(start), start, glob, listing, parallelism());
                     found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
                 }
             }
@@ -47,6 +51,26 @@ public final class FolderStore implements Store {
             throw new UncheckedIOException(e);
         }
         return List.copyOf(found.values());
+    }
+
+    @Override
+    public Level levelOf(String folder, Glob glob) {
+        try (Stream<Path> stream = Files.list(confined(folder))) {
+            String above = folder.isEmpty() ? "" : folder + "/";
+            AtomicBoolean hasLink = new AtomicBoolean();
+            Level level = Level.of(
+                    glob,
+                    stream.map(child -> {
+                                boolean isFolder = Files.isDirectory(child);
+                                hasLink.compareAndSet(false, isFolder && Files.isSymbolicLink(child));
+                                return above + child.getFileName() + (isFolder ? "/" : "");
+                            })
+                            .iterator());
+            // Two names may lead to one folder, which only a whole listing can judge.
+            return hasLink.get() ? Level.OTHER : level;
+        } catch (IOException | UncheckedIOException listingWillTell) {
+            return Level.OTHER;
+        }
     }
 
     private void explore(String log, Listing listing) {
@@ -64,7 +88,7 @@ public final class FolderStore implements Store {
         }
     }
 
-    private void visit(Path location, String path, Glob glob, Listing found) throws IOException {
+    private void visit(Path location, String path, Glob glob, Listing found, int threads) throws IOException {
         found.pass(path);
         boolean matches = glob.matches(path);
         if (!matches && !path.isEmpty() && !glob.mayMatchIn(path)) {
@@ -81,23 +105,34 @@ public final class FolderStore implements Store {
             if (matches || Files.isDirectory(location)) {
                 Path target = confined(path);
                 if (!isOnTheWay(target, path)) {
-                    visit(target, path, glob, found);
+                    visit(target, path, glob, found, threads);
                 }
             }
         } else if (attributes.isRegularFile() && matches) {
-            listed(location, path, attributes).ifPresent(found::add);
+            listed(Path.of(found.root()), location, path, attributes).ifPresent(found::add);
         } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
-            try (DirectoryStream<Path> children = Files.newDirectoryStream(location)) {
-                for (Path child : children) {
-                    visit(child, (path.isEmpty() ? "" : path + "/") + child.getFileName(), glob, found);
-                }
+            try (Stream<Path> children = Files.list(location)) {
+                visitAll(children.sorted().toList(), path.isEmpty() ? "" : path + "/", glob, found, threads);
             }
         }
     }
 
+    private void visitAll(List<Path> children, String folder, Glob glob, Listing found, int threads) {
+        Parallel.inSlices(children, threads, 1, slice -> {
+            try {
+                for (Path child : slice) {
+                    visit(child, folder + child.getFileName(), glob, found, Math.max(1, threads / children.size()));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
     /** @param real where it lies, once links are followed */
-    private Optional<Entry> listed(Path real, String path, BasicFileAttributes attributes) throws IOException {
-        String target = root.toRealPath().relativize(real).toString();
+    private Optional<Entry> listed(Path realRoot, Path real, String path, BasicFileAttributes attributes)
+            throws IOException {
+        String target = realRoot.relativize(real).toString();
         try {
             long stamp = Origin.hashOf(stampOf(real));
             Origin origin =
@@ -156,6 +191,20 @@ public final class FolderStore implements Store {
     }
 
     @Override
+    public Entry locate(Entry listed) {
+        try {
+            Path place = confined(listed.path());
+            if (Files.getLastModifiedTime(place).toMillis() != listed.modifiedMillis()) {
+                throw new Failures.Changed(
+                        "it is still being written, or the workers see another version than the leader");
+            }
+            return new Entry(listed.path(), listed.bytes(), listed.modifiedMillis(), "", listed.origin(), place);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
     public String stamp(Entry entry) {
         try {
             return stampOf(root.resolve(entry.path()));
@@ -181,6 +230,11 @@ public final class FolderStore implements Store {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public String locationOf(PinnedFile file) {
+        return root.resolve(file.path()).toString();
     }
 
     @Override

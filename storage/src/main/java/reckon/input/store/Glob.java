@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import reckon.input.catalog.Copies;
+import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.Wildcards;
@@ -39,6 +40,9 @@ public final class Glob {
     /** The names before the first wildcard, with a slash between them. */
     private final String prefix;
 
+    /** What the paths of its files start with. */
+    private final String start;
+
     private final Pattern files;
     private final List<Pattern> folders = new ArrayList<>();
     private final boolean isPlain;
@@ -49,12 +53,39 @@ public final class Glob {
         return spec.globs().stream().map(text -> new Glob(text, spec)).toList();
     }
 
+    /** Only its files in this folder, which lies below its {@link #prefix}. */
+    public Glob within(String folder) {
+        return new Glob(this, folder + "/");
+    }
+
+    /** The same files, by their paths within the place that has them. */
+    Glob in(Mounts mounts) {
+        if (!mounts.has(prefix)) {
+            return this;
+        }
+        String rest = mounts.within(String.join("/", namesOf(text)));
+        return new Glob(new Glob(rest.isEmpty() ? "." : rest, spec), mounts.within(start));
+    }
+
+    private Glob(Glob whole, String start) {
+        this.start = start;
+        text = whole.text;
+        spec = whole.spec;
+        prefix = whole.prefix;
+        files = whole.files;
+        folders.addAll(whole.folders);
+        isPlain = whole.isPlain;
+        anyDepth = whole.anyDepth;
+        entersHiddenFolders = whole.entersHiddenFolders;
+    }
+
     private Glob(String text, SourceSpec spec) {
         this.text = text;
         this.spec = spec;
         List<String> names = namesOf(text);
         int plain = (int) names.stream().takeWhile(name -> !Wildcards.in(name)).count();
         prefix = String.join("/", names.subList(0, plain));
+        start = prefix;
         isPlain = plain == names.size();
         anyDepth = names.contains("**") || isPlain;
         String visible = "(?!" + HIDDEN + ")";
@@ -91,8 +122,19 @@ public final class Glob {
         return path.replaceAll("[*?\\[]", "[$0]");
     }
 
-    String prefix() {
+    public String prefix() {
         return prefix;
+    }
+
+    String start() {
+        return start;
+    }
+
+    /** Whether it can match files in folders below its prefix. A name with the ending of a file is taken for one. */
+    public boolean reachesFolders() {
+        return isPlain
+                ? !PARQUET.matcher(prefix).find() && !CSV.matcher(prefix).find()
+                : anyDepth || folders.size() > (prefix.isEmpty() ? 0 : prefix.split("/").length);
     }
 
     public boolean matches(String path) {

@@ -10,16 +10,28 @@ import java.util.Optional;
 import reckon.input.parquet.LocalCopy;
 import reckon.input.pin.ReadHash;
 import reckon.parquet.ByteRange;
+import reckon.plan.Lists;
 import reckon.plan.night.FileRead;
 
 /** A file that hashes what is read of it. */
 public final class HashedFile implements OpenFile {
+    private static final ByteRange NOTHING = new ByteRange(0, 0);
+    /** Outside the heap, so that bytes which are only hashed are copied once. */
+    private static final ThreadLocal<ByteBuffer> PIECES =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PIECE_BYTES));
+
     private final OpenFile file;
     private final Store store;
     private final Store.Entry entry;
     private final String stamp;
     private final ReadHash hash;
     private Optional<Long> partBytes = Optional.empty();
+    private ByteRange cover = NOTHING;
+    private long expectedUpTo;
+    /** The parts of the cover that the last two calls of {@link #expect} reached over. */
+    private ByteRange earlier = NOTHING;
+
+    private ByteRange latest = NOTHING;
 
     public HashedFile(Store store, Store.Entry entry) {
         this.store = store;
@@ -29,14 +41,28 @@ public final class HashedFile implements OpenFile {
         hash = new ReadHash(file.size());
     }
 
-    /** Makes the hash cover that range. */
-    public void readRest(long start, long end) {
-        hash.complete(file, start, end);
+    /**
+     * Has the hash cover a range, whatever is read of it. The disk fetches the bytes between those that are expected along
+     * with them. To be called before anything is expected, and followed by {@link #finishCover}.
+     */
+    public void cover(ByteRange range) {
+        cover = range;
+        expectedUpTo = range.start();
+    }
+
+    public void finishCover() {
+        complete(cover);
+    }
+
+    private void complete(ByteRange range) {
+        if (range.length() > 0) {
+            hash.complete(file, range.start(), range.end(), PIECES.get());
+        }
     }
 
     /** Reads all of it. */
     public int checksum() {
-        readRest(0, size());
+        hash.complete(file, 0, size());
         return hash.result(entry.path(), stamp).crc();
     }
 
@@ -71,9 +97,14 @@ public final class HashedFile implements OpenFile {
 
     @Override
     public void read(long offset, ByteBuffer target) {
-        int start = target.position();
-        file.read(offset, target);
-        hash.add(offset, target.slice(start, target.position() - start));
+        int most = file.isLocal() ? PIECE_BYTES + PIECE_BYTES / 2 : Integer.MAX_VALUE;
+        for (long at = offset; target.hasRemaining(); ) {
+            ByteBuffer piece = target.slice(target.position(), Math.min(most, target.remaining()));
+            file.read(at, piece);
+            hash.add(at, piece.flip());
+            at += piece.limit();
+            target.position(target.position() + piece.limit());
+        }
     }
 
     /** DuckDB reads by itself. It will find these bytes in the page cache. */
@@ -105,7 +136,12 @@ public final class HashedFile implements OpenFile {
 
     @Override
     public void expect(List<ByteRange> ranges) {
-        file.expect(ranges);
+        complete(earlier);
+        earlier = latest;
+        long end = ranges.stream().mapToLong(ByteRange::end).max().orElse(cover.end());
+        latest = new ByteRange(expectedUpTo, Math.clamp(end, expectedUpTo, cover.end()));
+        expectedUpTo = latest.end();
+        file.expect(Lists.join(ranges, latest.without(ranges)));
     }
 
     @Override

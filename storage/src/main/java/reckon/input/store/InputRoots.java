@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reckon.input.Parallel;
+import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.warehouse.Warehouse;
@@ -25,6 +28,8 @@ import reckon.warehouse.Warehouse;
 public record InputRoots(List<String> roots, List<String> closed) {
     public static final List<String> ALL = List.of("/", "s3://");
 
+    private static final int THREADS = 8;
+    private static final int PATHS_A_THREAD = 256;
     private static final List<String> MARKS_OF_STATE = List.of("worker.lock", "ledger/member.json");
     private static final Pattern SECRET = Pattern.compile("token|(ca|coordinator|worker|node)\\.(key|pem)");
 
@@ -49,16 +54,34 @@ public record InputRoots(List<String> roots, List<String> closed) {
         return new InputRoots(roots, more);
     }
 
-    /** Refuses an input that is under no root, and any of its files, given relative to it, that is closed. */
-    public void check(String input, List<String> paths) {
+    /** Refuses an input or a mount that is under no root, and any of its files, given relative to it, that is closed. */
+    public void check(String root, List<String> paths) {
+        Mounts mounts = Mounts.of(root);
+        for (String name : mounts.names()) {
+            checkPlace(
+                    mounts.placeOf(name),
+                    Lists.map(Lists.filter(paths, path -> mounts.nameOf(path).equals(name)), mounts::within));
+        }
+    }
+
+    private void checkPlace(String input, List<String> paths) {
         boolean onS3 = S3Address.matches(input);
         Path base = placeOf(input);
         if ((onS3 && input.contains("/../")) || placesOf(roots, onS3).stream().noneMatch(base::startsWith)) {
             throw outside(input);
         }
         List<Path> closedPlaces = placesOf(closed, onS3);
+        Parallel.inSlices(
+                Lists.join(List.of(""), paths),
+                THREADS,
+                PATHS_A_THREAD,
+                slice -> checkOpen(input, slice, closedPlaces));
+    }
+
+    private static void checkOpen(String input, List<String> paths, List<Path> closedPlaces) {
+        boolean onS3 = S3Address.matches(input);
         Set<Path> open = new HashSet<>();
-        for (String path : Stream.concat(Stream.of(""), paths.stream()).toList()) {
+        for (String path : paths) {
             String address = path.isEmpty() ? input : input + "/" + path;
             Path place = placeOf(address);
             if (closedPlaces.stream().anyMatch(place::startsWith) || (!onS3 && belongsToANode(place, open))) {
@@ -71,15 +94,19 @@ public record InputRoots(List<String> roots, List<String> closed) {
     }
 
     /** Where a listing has found a file counts too, since a link may lead elsewhere by now. */
-    public void checkEntries(String input, List<Store.Entry> entries) {
-        check(input, entries.stream().map(Store.Entry::path).toList());
-        Path base = placeOf(input);
-        for (Store.Entry entry : entries) {
-            if (entry.place() != null && !entry.place().equals(base.resolve(entry.path()))) {
-                if (!entry.place().startsWith(base)) {
-                    throw outside(entry.place().toString());
+    public void checkEntries(String root, List<Store.Entry> entries) {
+        check(root, entries.stream().map(Store.Entry::path).toList());
+        Mounts mounts = Mounts.of(root);
+        for (List<Store.Entry> own : Lists.grouped(entries, entry -> mounts.nameOf(entry.path()))) {
+            String input = mounts.placeOf(own.getFirst().path());
+            Path base = placeOf(input);
+            for (Store.Entry entry : own) {
+                if (entry.place() != null && !entry.place().equals(base.resolve(mounts.within(entry.path())))) {
+                    if (!entry.place().startsWith(base)) {
+                        throw outside(entry.place().toString());
+                    }
+                    checkPlace(input, List.of(base.relativize(entry.place()).toString()));
                 }
-                check(input, List.of(base.relativize(entry.place()).toString()));
             }
         }
     }

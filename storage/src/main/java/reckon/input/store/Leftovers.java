@@ -53,12 +53,12 @@ final class Leftovers {
 
     /** Must see every name in the folders of the files that are read. */
     void notice(String path) {
-        if (MARK.matcher(path).find()) {
+        if (path.contains("ed_") && MARK.matcher(path).find()) {
             marks.add(path);
         }
         String whole = root + path;
         Matcher transaction = TRANSACTION.matcher(whole);
-        if (transaction.find()) {
+        if ((whole.contains("base_") || whole.contains("delta_")) && transaction.find()) {
             transactions.putIfAbsent(whole.substring(0, transaction.start(1)), transaction.group(1));
         }
     }
@@ -70,7 +70,7 @@ final class Leftovers {
                     throw ofTable(file, "a transactional table of Hive, as " + transactions.get(folder) + " shows");
                 }
             }
-            if (DUCKLAKE.matcher(file).find()) {
+            if (file.contains("ducklake-") && DUCKLAKE.matcher(file).find()) {
                 throw ofTable(file, "a DuckLake table");
             }
             if (file.endsWith("._COPYING_")) {

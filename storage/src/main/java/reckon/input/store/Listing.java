@@ -71,7 +71,26 @@ final class Listing {
         this.glob = glob;
     }
 
-    void add(Store.Entry entry) {
+    String root() {
+        return root;
+    }
+
+    String prefix() {
+        return glob.start();
+    }
+
+    /** For a store that lists all objects with a prefix. Any thread may call it. */
+    synchronized void offer(Store.Entry entry) {
+        notice(entry.path());
+        if (entry.path().startsWith(prefix())) {
+            pass(entry.path());
+            if (glob.matches(entry.path()) && !entry.path().endsWith("/")) {
+                add(entry);
+            }
+        }
+    }
+
+    synchronized void add(Store.Entry entry) {
         found.put(entry.path(), entry);
         if (found.size() > MAX_FILES) {
             throw new ReckonException(
@@ -80,7 +99,7 @@ final class Listing {
     }
 
     /** Is told of every name that the search comes across, whether it matches or not. */
-    void pass(String path) {
+    synchronized void pass(String path) {
         leftovers.notice(path);
     }
 

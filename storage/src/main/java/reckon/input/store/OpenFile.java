@@ -30,7 +30,10 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
      */
     default void foresee(List<List<ByteRange>> steps) {}
 
-    /** Has a disk fetch ranges that will be read next. Of those of earlier calls, only the last call's still matter. */
+    /**
+     * Has a disk fetch ranges that will be read next, which are none at the end. Of those of earlier calls, only the last
+     * call's still matter.
+     */
     default void expect(List<ByteRange> ranges) {}
 
     /** Says that what is expected from now on will not be read again while the machine could cache it. */

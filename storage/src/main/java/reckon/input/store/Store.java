@@ -1,16 +1,21 @@
 package reckon.input.store;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.fetch.Window;
 import reckon.input.site.Origin;
 import reckon.input.site.Unreadable;
+import reckon.plan.Mounts;
+import reckon.plan.Source.PinnedFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -33,7 +38,43 @@ public interface Store {
         }
     }
 
+    /**
+     * What a folder holds of a glob's files, as far as it takes to tell whether that is only folders with keys.
+     *
+     * @param folders those, sorted, or none if it holds anything else
+     * @param file one that lies right in it, if that was the first other thing
+     */
+    record Level(List<String> folders, @Nullable String file) {
+        static final Level OTHER = new Level(List.of(), null);
+
+        /** @param paths of all that the folder holds, those of folders with a slash at their end */
+        static Level of(Glob glob, Iterator<String> paths) {
+            List<String> folders = new ArrayList<>();
+            while (paths.hasNext()) {
+                String path = paths.next();
+                String folder = path.substring(0, path.length() - 1);
+                if (!path.endsWith("/") && glob.matches(path)) {
+                    return new Level(List.of(), path);
+                } else if (path.endsWith("/") && glob.mayMatchIn(folder)) {
+                    if (folder.indexOf('=', folder.lastIndexOf('/') + 1) < 0) {
+                        return OTHER;
+                    }
+                    folders.add(folder);
+                }
+            }
+            return new Level(folders.stream().sorted().toList(), null);
+        }
+    }
+
+    /** @param root as in {@link Mounts#root} */
     static Store at(String root, boolean published) {
+        Mounts mounts = Mounts.of(root);
+        return mounts.places().isEmpty()
+                ? ofPlace(root, published)
+                : new MountedStore(mounts, name -> ofPlace(mounts.placeOf(name), published));
+    }
+
+    private static Store ofPlace(String root, boolean published) {
         return S3Address.matches(root)
                 ? new BucketStore(S3Store.shared(), root, published)
                 : new FolderStore(Path.of(root));
@@ -46,14 +87,32 @@ public interface Store {
      */
     List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign);
 
+    /** @param folder empty for the root */
+    Level levelOf(String folder, Glob glob);
+
     /** The file of exactly this path. */
     Optional<Entry> find(String path);
+
+    /** An entry of another machine's listing, with its place here. Throws {@link Failures.Changed} if that is another file. */
+    default Entry locate(Entry listed) {
+        return listed;
+    }
 
     /** The identity and times of this copy of a file. While they stand, so does its content. */
     String stamp(Entry entry);
 
     /** A file of the warehouse that is this root, without a listing. */
     Optional<Entry> find(PublishedFile file);
+
+    /** An entry's version by which any copy of a published file is opened. Its checksums then tell. */
+    default String anyVersionOf(PublishedFile file) {
+        return "";
+    }
+
+    /** Where a published file lies, for messages. */
+    default String locationOf(PinnedFile file) {
+        return file.path();
+    }
 
     /** Throws {@link Failures.Changed}, here or at a read, if the file no longer has the entry's size or version. */
     OpenFile open(Entry entry);
@@ -66,6 +125,11 @@ public interface Store {
     /** The same store for a scan, whose one thread reads all files that it opens. */
     default Store forOneThread() {
         return this;
+    }
+
+    /** Likewise, if it opens only these. */
+    default Store forOneThread(Stream<String> paths) {
+        return forOneThread();
     }
 
     /** What the files of a store {@link #forOneThread} have fetched ahead, if they are far away. */

@@ -37,8 +37,10 @@ public record TableFolder(InputFiles input) implements TableStore {
     }
 
     private List<String> namesIn(String folder) {
-        if (S3Address.matches(root())) {
-            S3Address address = S3Address.parse(root()).resolve(folder);
+        String place = input.mounts().placeOf(folder);
+        String within = input.mounts().within(folder);
+        if (S3Address.matches(place)) {
+            S3Address address = S3Address.parse(place).resolve(within);
             return S3Store.shared().list(address.bucket(), address.folderPrefix()).stream()
                     .map(object -> object.address()
                             .key()
@@ -46,7 +48,7 @@ public record TableFolder(InputFiles input) implements TableStore {
                     .filter(name -> !name.contains("/"))
                     .toList();
         }
-        try (Stream<Path> files = Files.list(Path.of(root(), folder))) {
+        try (Stream<Path> files = Files.list(Path.of(place, within))) {
             return files.map(file -> String.valueOf(file.getFileName())).toList();
         } catch (NoSuchFileException | NotDirectoryException e) {
             return List.of();
@@ -67,7 +69,7 @@ public record TableFolder(InputFiles input) implements TableStore {
     }
 
     List<Inspection.Found> find(List<String> paths) {
-        Map<String, Inspection.Found> found = input.look(paths, _ -> List.of(), false);
+        Map<String, Inspection.Found> found = input.look(paths, _ -> List.of());
         return Lists.map(paths, path -> Optional.ofNullable(found.get(path)).orElseThrow(() -> missing(path)));
     }
 

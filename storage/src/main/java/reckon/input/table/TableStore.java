@@ -4,7 +4,7 @@ import java.util.List;
 
 /** A run's input. Paths are relative to it, and one that the node may not read is refused. Any thread may call. */
 public interface TableStore {
-    /** A folder or an {@code s3://} address. */
+    /** As in {@link reckon.plan.Mounts#root}. */
     String root();
 
     /** The paths of the files that lie directly in a folder. */

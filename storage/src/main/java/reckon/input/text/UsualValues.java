@@ -30,6 +30,27 @@ public final class UsualValues {
 
     /** An unscaled number of at most {@code width} digits, with no leading zero and no more decimals than it keeps. */
     static long exact(byte[] text, int start, int end, int width, int scale, byte point) {
+        long value = end - start <= Long.BYTES ? inOneWord(text, start, end - start, width, scale, point) : -1;
+        return value >= 0 ? value : anyExact(text, start, end, width, scale, point);
+    }
+
+    /** The value if it has no sign and all of its decimals, or else -1. */
+    private static long inOneWord(byte[] text, int start, int length, int width, int scale, byte point) {
+        int whole = scale == 0 ? length : length - scale - 1;
+        if (whole <= 0 || whole > width - scale || (text[start] == '0' && whole > 1)) {
+            return -1;
+        }
+        long digits = (wordAt(text, start) ^ (ONES * '0')) << (-Byte.SIZE * length);
+        if (scale == 0) {
+            return valueOf(digits);
+        }
+        int pointBit = Long.SIZE - Byte.SIZE * (scale + 1);
+        long before = digits & ((1L << pointBit) - 1);
+        long after = digits & (-1L << Byte.SIZE << pointBit);
+        return text[start + whole] == point ? valueOf(before << Byte.SIZE | after) : -1;
+    }
+
+    private static long anyExact(byte[] text, int start, int end, int width, int scale, byte point) {
         boolean negative = start < end && text[start] == '-';
         int first = negative ? start + 1 : start;
         int usualEnd = scale == 0 ? end : end - scale - 1;
@@ -127,7 +148,11 @@ public final class UsualValues {
     }
 
     private static long fewDigits(byte[] text, int start, int count) {
-        long digits = (wordAt(text, start) ^ (ONES * '0')) << (-Byte.SIZE * count);
+        return valueOf((wordAt(text, start) ^ (ONES * '0')) << (-Byte.SIZE * count));
+    }
+
+    /** Of eight digits, the first in the lowest byte; or -1 if one is none. */
+    private static long valueOf(long digits) {
         long twos = ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
         long fours = ((twos * (1 + (100 << 16))) >>> 16) & 0x0000ffff0000ffffL;
         return notDigits(digits) != 0 ? -1 : (fours * (1 + (10_000L << 32))) >>> 32;

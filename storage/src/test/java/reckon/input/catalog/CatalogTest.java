@@ -175,7 +175,7 @@ class CatalogTest extends InputFixture {
                 new OutputFile("lines", file.toString(), rows, file.toFile().length());
         PublishedFile named = new PublishedFile("monday", "monday/lines/0.parquet", written);
         try (Catalog catalog = Catalog.shared(input.site, "", input.root.toString())) {
-            catalog.show(_ -> List.of(named, named));
+            catalog.show((_, _) -> List.of(named, named));
             return catalog.pin(spec);
         }
     }

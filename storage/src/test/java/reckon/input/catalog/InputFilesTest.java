@@ -36,6 +36,7 @@ import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Inspection;
 import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
+import reckon.input.site.SpreadSite;
 import reckon.input.store.Store;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Lists;
@@ -52,6 +53,7 @@ class InputFilesTest {
     private final List<Inspection> asked = new ArrayList<>();
     private final SortedMap<String, RemoteSite> machines = new TreeMap<>();
     private final Set<String> broken = new HashSet<>();
+    private final Set<String> paused = new HashSet<>();
     private final LocalSite site = new LocalSite(this::storeAt);
     private Input input;
     private InputFiles files;
@@ -78,6 +80,16 @@ class InputFilesTest {
         write("b", "51.99", "52.99");
         assertThat(mixed(read("b", "b"))).isEmpty();
         assertThat(mixed(read("b", "a"))).contains("x.parquet");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void theCopyOfWhichMostWasReadIsComparedWithTheRest(String most) {
+        assertThat(mixed(read("a", "b").and(read(most, most)))).isEmpty();
+        assertThat(asked)
+                .filteredOn(Inspection::mayRead)
+                .extracting(Inspection::root)
+                .containsExactly(input.root.resolve(most).toString());
     }
 
     @Test
@@ -133,8 +145,41 @@ class InputFilesTest {
             List<Source> sources = List.of(catalog.pin(Input.spec("x.csv")));
             new Delivery(files, List.of()).requireFinished(sources);
             machines.remove("a");
+            input.write("b/x.csv", "id\n1\n");
             assertThatThrownBy(() -> new Delivery(files, List.of()).requireFinished(sources))
-                    .hasMessageContaining("No machine with x.csv");
+                    .as("though a copy that was not pinned has the size")
+                    .hasMessageContaining("No machine with x.csv")
+                    .hasCauseInstanceOf(SpreadSite.Silence.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aCopyAtRestDoesNotSpeakForOneThatIsBeingWritten(String writer) throws IOException {
+        List<Source> sources = csvOnBoth();
+        Delivery delivery = new Delivery(files, List.of());
+        try (var out = Files.newOutputStream(input.root.resolve(writer + "/x.csv"), StandardOpenOption.APPEND)) {
+            assertThatThrownBy(() -> delivery.awaitWriters(sources, _ -> {})).hasMessageContaining("open for writing");
+            assertThatThrownBy(() -> delivery.requireFinished(sources)).hasMessageContaining("open for writing");
+            out.write('2');
+        }
+        assertThatThrownBy(() -> delivery.requireFinished(sources)).hasMessageContaining("went from 5 to 6 bytes");
+    }
+
+    @Test
+    void theLookForWritersDoesNotWaitForAPausedMachine() throws IOException {
+        List<Source> sources = csvOnBoth();
+        paused.add(input.root.resolve("a").toString());
+        new Delivery(files, List.of()).requireFinished(sources);
+        assertThat(asked).hasSize(2);
+    }
+
+    private List<Source> csvOnBoth() throws IOException {
+        for (String machine : machines.keySet()) {
+            Files.setLastModifiedTime(input.write(machine + "/x.csv", "id\n1\n"), FileTime.fromMillis(1_000));
+        }
+        try (Catalog catalog = Catalog.onMachines(machines, 1, input.site, "/night", "/warehouse")) {
+            return List.of(catalog.pin(Input.spec("x.csv")));
         }
     }
 
@@ -229,13 +274,16 @@ class InputFilesTest {
 
         @Override
         public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
-            asked.add(inspection);
+            asked.add(new Inspection(root, inspection.files(), inspection.mayRead()));
+            if (paused.contains(root)) {
+                return new CompletableFuture<>();
+            }
             return answer(site.inspect(new Inspection(root, inspection.files(), inspection.mayRead())));
         }
 
         @Override
         public boolean sendsHeartbeats() {
-            return true;
+            return !paused.contains(root);
         }
 
         private static <T> CompletableFuture<Optional<T>> answer(T value) {

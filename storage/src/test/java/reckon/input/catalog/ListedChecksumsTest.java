@@ -85,11 +85,12 @@ class ListedChecksumsTest extends InputFixture {
     }
 
     @Test
-    void workersShareTheReadingAndASilentOnesShareIsReadByTheAsker() throws IOException {
+    void workersShareTheReadingAndTheAskerDoesNone() throws IOException {
         add("bonn", "as the worker sees it", true);
         add("kiel", "", false);
         input.write("a.csv", "a");
-        input.write("b.csv", "b");
+        input.write("b.csv", "as the asker sees it");
+        input.write("bonn/b.csv", "b");
         var large = new Inspection.Digest("MD5", 1 << 30);
         var wanted = Lists.map(
                 List.of("a.csv", "b.csv"), path -> new Inspection.Wanted(path, List.of(), "", List.of(), false, large));

@@ -1,7 +1,6 @@
 package reckon.planner.rewrite.aggregate;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -24,33 +23,18 @@ record Formulas(Context context) {
         return level.getLast().result().ref();
     }
 
-    /** The rows with each level's values added in turn. */
-    static Rel extend(Rel rows, List<List<Assignment>> levels) {
-        Rel extended = rows;
-        for (List<Assignment> level : levels) {
-            extended = Rel.Project.extend(extended, level);
-        }
-        return extended;
-    }
-
     /** Gives each row the other columns of its group's one row in {@code groups}, which has the keys under the same ids. */
     Rel beside(Rel rows, Rel groups, List<Column> keys) {
         List<Column> copies = Lists.map(keys, context.columns::copy);
         List<Column> values = Lists.filter(groups.columns(), column -> !keys.contains(column));
         Rel renamed = new Rel.Project(groups, Assignment.pairs(Lists.join(copies, values), Lists.join(keys, values)));
-        List<Rel.JoinKey> equal = IntStream.range(0, keys.size())
-                .mapToObj(i -> new Rel.JoinKey(keys.get(i), copies.get(i), true))
-                .toList();
+        List<Rel.JoinKey> equal = Rel.JoinKey.pairs(keys, copies, true);
         return new Rel.Join(Rel.JoinKind.INNER, rows, renamed, equal, Expr.Literal.TRUE, null);
     }
 
     /** The call's argument, or NULL in the rows that its filter drops. */
     static Expr filtered(AggregateCall call) {
         return onlyIf(call.filter(), call.arguments().getFirst());
-    }
-
-    static Expr filteredDouble(AggregateCall call) {
-        return onlyIf(call.filter(), new Expr.Cast(call.arguments().getFirst(), Type.DOUBLE, false));
     }
 
     static Expr onlyIf(Expr condition, Expr value) {

@@ -100,6 +100,7 @@ public final class Liveness {
                                 .map(list -> List.copyOf(list.value().reads()))
                                 .toList());
             case Rel.Numbering r -> passing(live, List.of(List.of(r.series(), r.ordinal())));
+            case Rel.Lookup r -> passing(live, List.of(r.leftKeys()));
             case Rel.Sieve r -> passing(live, List.of(r.keys(), r.bits().columns()));
             case Rel.AssignRange _, Rel.Sample _ -> rel.inputs().stream().flatMap(input -> input.columns().stream());
         };

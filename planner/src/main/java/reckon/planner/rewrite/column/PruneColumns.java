@@ -68,6 +68,7 @@ public record PruneColumns(List<Source> sources, Context context) implements Liv
                     Rel.SieveBits _,
                     Rel.Sieve _,
                     Rel.Receive _,
+                    Rel.Lookup _,
                     Rel.AssignRange _,
                     Rel.Sample _ -> rel;
         };

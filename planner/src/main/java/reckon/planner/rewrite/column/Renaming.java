@@ -8,6 +8,7 @@ import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
@@ -19,6 +20,12 @@ public record Renaming(UnaryOperator<Column> map) {
     public static Renaming remembering(UnaryOperator<Column> create) {
         Map<Column, Column> seen = new HashMap<>();
         return new Renaming(column -> seen.computeIfAbsent(column, create));
+    }
+
+    /** From the columns of a projection that only renames to those of its input. */
+    public static Renaming below(Rel.Project project) {
+        UnaryOperator<Expr> inline = Rels.inlining(project.assignments());
+        return new Renaming(column -> inline.apply(column.ref()).reads().getFirst());
     }
 
     public Rel tree(Rel rel) {
@@ -56,8 +63,16 @@ public record Renaming(UnaryOperator<Column> map) {
                         r.input(), r.id(), map.apply(r.series()), map.apply(r.ordinal()), map.apply(r.result()));
             case Rel.Opaque r ->
                 new Rel.Opaque(r.sql(), r.names(), r.tables(), columns(r.columns()), r.makesChoice(), r.reason());
-            case Rel.SieveBits r -> new Rel.SieveBits(r.input(), columns(r.keys()), map.apply(r.bits()));
-            case Rel.Sieve r -> new Rel.Sieve(r.input(), columns(r.keys()), r.bits());
+            case Rel.SieveBits r -> new Rel.SieveBits(r.input(), columns(r.keys()), map.apply(r.bits()), r.shape());
+            case Rel.Sieve r -> new Rel.Sieve(r.input(), columns(r.keys()), r.bits(), r.shape());
+            case Rel.Lookup r ->
+                new Rel.Lookup(
+                        r.input(),
+                        r.source(),
+                        Lists.map(
+                                r.keys(), key -> new Rel.JoinKey(map.apply(key.left()), map.apply(key.right()), false)),
+                        columns(r.found()),
+                        r.once());
             case Rel.AssignRange r -> new Rel.AssignRange(r.input(), order(r.order()), r.cuts(), map.apply(r.range()));
             case Rel.Sample r -> r;
         };

@@ -40,7 +40,17 @@ record FilterLanding(KnownPredicates known, Estimator estimator) {
 
     boolean pays(Rel rel, Expr predicate) {
         return !known.holds(rel, predicate)
-                && estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel);
+                && (estimator.isSlight(rel)
+                        || estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel));
+    }
+
+    /** Whether the join seems to give some row of this side several partners. */
+    boolean multiplies(Rel.Join join, Rel side) {
+        boolean isLeft = side.equals(join.left());
+        Rel other = isLeft ? join.right() : join.left();
+        double partners =
+                estimator.rows(other) * estimator.hottestShare(other, isLeft ? join.rightKeys() : join.leftKeys());
+        return join.kind() == Rel.JoinKind.INNER && partners >= 2;
     }
 
     /** Predicates in the order added, of which none implies another. */

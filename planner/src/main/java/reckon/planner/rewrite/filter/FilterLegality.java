@@ -42,6 +42,7 @@ final class FilterLegality {
                                         && input.equals(operator.inputs().getFirst()),
                                 "it reads a column that is made here")
                         .or(() -> unless(!Raising.canRaise(predicate), WOULD_MEET_MORE_ROWS));
+            case Rel.Lookup _ -> Optional.empty();
             case Rel.Numbering _ -> Optional.of("the rows that it drops are numbered too");
             case Rel.Limit _ -> Optional.of("other rows would take the place of those that it drops");
             case Rel.Opaque _,

@@ -60,6 +60,7 @@ final class KnownPredicates {
                     Rel.Unnest _,
                     Rel.Numbering _,
                     Rel.Sieve _,
+                    Rel.Lookup _,
                     Rel.AssignRange _,
                     Rel.Sample _ -> of(rel.inputs().getFirst());
         };

@@ -142,8 +142,19 @@ public final class MoveFilters {
                 Expr implied = MovingFilter.weakened(
                         predicate,
                         part -> FilterLegality.obstacle(operator, each, part).isEmpty());
+                // What a filter keeps of the rows says nothing of the pairs: it may drop just the key that has nearly
+                // all.
+                boolean sparesPairs = !filter.optional()
+                        && operator instanceof Rel.Join join
+                        && Raising.canRaise(predicate)
+                        && Rels.covers(each, predicate)
+                        && landing.multiplies(join, each);
                 for (MovingFilter part : MovingFilter.optional(implied)) {
-                    send(operator, each, part, each.equals(inputs.getFirst()) ? routes.first() : routes.last());
+                    send(
+                            operator,
+                            each,
+                            new MovingFilter(part.predicate(), !sparesPairs),
+                            each.equals(inputs.getFirst()) ? routes.first() : routes.last());
                 }
             }
         }

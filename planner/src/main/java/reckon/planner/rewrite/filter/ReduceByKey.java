@@ -1,6 +1,7 @@
 package reckon.planner.rewrite.filter;
 
 import static java.util.stream.Collectors.joining;
+import static reckon.plan.SieveShape.USUAL;
 
 import java.util.Comparator;
 import java.util.List;
@@ -26,7 +27,7 @@ import reckon.planner.rewrite.Rels;
  * Filter(p, Dedup(X))  =>  Filter(p, Dedup(Sieve(X, keys of Filter(p, X))))
  * </pre>
  *
- * Every worker must hold that sieve. When it is too large, the keys of the failing rows are sent to meet those of the
+ * Every worker must hold that sieve, so {@link PassingKeys} makes it small. When it is still too large, the keys of the failing rows are sent to meet those of the
  * passing ones, and the sieve holds only the contested keys, which have both.
  *
  * <pre>
@@ -86,21 +87,17 @@ public final class ReduceByKey {
         double passingRows = estimator.rows(passing);
         double passingKeys = estimator.distinct(passing, keys);
         double rivals = Math.min(rows - passingRows, passingKeys * estimator.rivalsPerKey(input, keys));
-        double keyBytes = estimator.rowBytes(input, keys);
-        double common = prices.rescan(input, Lists.join(keys, test.reads()))
-                + prices.exchange(passingRows + rivals, estimator.rowBytes(input));
+        PassingKeys.Design design = new PassingKeys(prices, input, keys).cheapest(test);
         List<Choice> choices = List.of(
                 new Choice("sending every row", prices.exchange(input), () -> input),
-                new Choice(
-                        "a sieve of the passing keys",
-                        common + prices.exchange(passingRows, keyBytes) + prices.sieve(passingKeys, rows),
-                        this::byPassingKeys),
+                new Choice("a sieve of the passing keys", design.seconds(), () -> byPassingKeys(design)),
                 new Choice(
                         "a sieve of the contested keys",
-                        common
+                        prices.rescan(input, Lists.join(keys, test.reads()))
                                 + prices.rescan(input, input.columns())
-                                + prices.exchange(rows, keyBytes)
-                                + prices.sieve(Math.min(passingKeys, rivals), rows),
+                                + prices.exchange(passingRows + rivals, estimator.rowBytes(input))
+                                + prices.exchange(rows, estimator.rowBytes(input, keys))
+                                + prices.sieve(Math.min(passingKeys, rivals) * USUAL.bitsPerKey() / Byte.SIZE, rows),
                         this::byContestedKeys));
         Choice best = choices.stream()
                 .min(Comparator.comparingDouble(Choice::seconds))
@@ -116,9 +113,9 @@ public final class ReduceByKey {
         return best.input().get();
     }
 
-    private Rel byPassingKeys() {
-        Rel passing = sieves.copy(new Rel.Filter(input, test));
-        return Sieves.place(input, keys, sieves.summarise(passing, keysOf(passing)));
+    private Rel byPassingKeys(PassingKeys.Design design) {
+        Rel passing = sieves.copy(new Rel.Filter(input, design.test()));
+        return Sieves.place(input, keys, sieves.summarise(passing, keysOf(passing), design.shape()));
     }
 
     /** The passing rows are a step, read for their keys and for the dedup; the failing ones are scanned twice. */
@@ -132,7 +129,7 @@ public final class ReduceByKey {
                         keysOf(failingKeys).get(i), keysOf(passingKeys).get(i), true))
                 .toList();
         Rel contested = new Rel.Join(Rel.JoinKind.SEMI, failingKeys, passingKeys, equal, Expr.Literal.TRUE, null);
-        Supplier<Rel> summary = sieves.summarise(contested, keysOf(failingKeys));
+        Sieves.Summary summary = sieves.summarise(contested, keysOf(failingKeys), USUAL);
         Rel rivals = failing.mapInputs(rows -> Sieves.place(rows, keys, summary));
         return new Rel.Union(List.of(sieves.copy(passing), sieves.copy(rivals)), input.columns());
     }

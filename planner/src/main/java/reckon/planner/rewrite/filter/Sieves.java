@@ -3,9 +3,12 @@ package reckon.planner.rewrite.filter;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.SieveShape;
 import reckon.plan.Type;
 import reckon.planner.rewrite.Context;
 import reckon.planner.rewrite.Prices;
@@ -14,20 +17,24 @@ import reckon.planner.rewrite.column.Renaming;
 
 /** Builds a summary of keys, and places sieves on it as near to the scans as they may go. */
 public record Sieves(Context context, Context.Site site, Prices prices) {
+    /** @param reader each call gives another reader of the one summary */
+    record Summary(Supplier<Rel> reader, SieveShape shape) {}
+
     Rel.Read share(Rel rel, String purpose) {
         Rel.Read read = site.share(rel, purpose);
         prices.estimator().define(read.step(), rel);
         return read;
     }
 
-    /** Each call of the result gives another reader of the one summary. */
-    Supplier<Rel> summarise(Rel rows, List<Column> keys) {
-        Rel.Read summary = share(bits(rows, keys), "sieve");
-        return () -> copy(summary);
+    Summary summarise(Rel rows, List<Column> keys, SieveShape shape) {
+        Rel.Read summary = share(bits(rows, keys, shape), "sieve");
+        return new Summary(() -> copy(summary), shape);
     }
 
-    Rel bits(Rel rows, List<Column> keys) {
-        return new Rel.SieveBits(rows, keys, context.columns.create("bits", Type.BLOB));
+    Rel bits(Rel rows, List<Column> keys, SieveShape shape) {
+        return shape.listsKeys()
+                ? new Rel.Project(rows, Assignment.pairs(Lists.map(keys, context.columns::copy), keys))
+                : new Rel.SieveBits(rows, keys, context.columns.create("bits", Type.BLOB), shape);
     }
 
     /** The same rows again under other column ids, in the same positions. */
@@ -41,7 +48,7 @@ public record Sieves(Context context, Context.Site site, Prices prices) {
     }
 
     /** A sieve gives equal keys one verdict, so it may go wherever a filter on its keys may. */
-    static Rel place(Rel rel, List<Column> keys, Supplier<Rel> summary) {
+    static Rel place(Rel rel, List<Column> keys, Summary summary) {
         Expr onKeys = Expr.and(
                 keys.stream().<Expr>map(key -> new Expr.IsNull(key.ref())).toList());
         if (rel instanceof Rel.Union union) {
@@ -67,7 +74,7 @@ public record Sieves(Context context, Context.Site site, Prices prices) {
                 return rel.mapInputs(each -> each.equals(input) ? place(each, columns, summary) : each);
             }
         }
-        return new Rel.Sieve(rel, keys, summary.get());
+        return new Rel.Sieve(rel, keys, summary.reader().get(), summary.shape());
     }
 
     /** Whether computing the operator twice costs no more than a second scan. */

@@ -3,7 +3,6 @@ package reckon.planner.rewrite.join;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -48,9 +47,7 @@ public record RankBeforeJoin(UniqueKeys unique, Estimator estimator, Context.Sit
             return Optional.empty();
         }
         if (window.input() instanceof Rel.Project project && Rels.onlyRenames(project)) {
-            UnaryOperator<Expr> inline = Rels.inlining(project.assignments());
-            Rel renamed =
-                    new Renaming(column -> inline.apply(column.ref()).reads().getFirst()).operator(window);
+            Rel renamed = Renaming.below(project).operator(window);
             List<Assignment> results = window.calls().stream()
                     .map(call -> Assignment.keep(call.result()))
                     .toList();

@@ -1,16 +1,13 @@
 package reckon.planner.rewrite.join;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
 import reckon.plan.Column;
-import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Context;
-import reckon.planner.rewrite.Rels;
 import reckon.planner.rewrite.column.Renaming;
 
 /**
@@ -37,9 +34,7 @@ public record SinkSemiJoins(Estimator estimator) {
             return semi;
         }
         if (semi.left() instanceof Rel.Project project) {
-            UnaryOperator<Expr> inline = Rels.inlining(project.assignments());
-            Rel renamed =
-                    new Renaming(column -> inline.apply(column.ref()).reads().getFirst()).operator(semi);
+            Rel renamed = Renaming.below(project).operator(semi);
             return project.mapInputs(input -> sink(on(input, (Rel.Join) renamed)));
         }
         List<Column> tested = Lists.join(semi.leftKeys(), semi.condition().reads()).stream()

@@ -83,7 +83,7 @@ final class NumberTrail {
             case Rel.Union union -> union(union, rel.inputs(), inputs);
             case Rel.Window window -> window(window, paths);
             case Rel.Unnest unnest -> unnest(unnest, paths);
-            case Rel.Numbering _, Rel.AssignRange _ -> new Tagged(rebuilt, paths);
+            case Rel.Numbering _, Rel.Lookup _, Rel.AssignRange _ -> new Tagged(rebuilt, paths);
             case Rel.Filter _, Rel.Dedup _, Rel.Limit _, Rel.Sieve _, Rel.Sample _ -> new Tagged(rebuilt, lossy(paths));
             case Rel.Opaque _, Rel.SieveBits _, Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _ ->
                 untagged(rel, rebuilt);

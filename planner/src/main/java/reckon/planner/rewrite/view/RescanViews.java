@@ -56,6 +56,12 @@ public final class RescanViews {
     }
 
     private static boolean pays(String name, Rel body, Pipeline pipeline, Prices prices) {
+        // Only a reader that has the scan to itself can look claims up instead.
+        if (body.operators()
+                .anyMatch(rel -> rel instanceof Rel.Scan scan
+                        && pipeline.sources().get(scan.source()).spec().readsClaims())) {
+            return true;
+        }
         double apart = pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .mapToDouble(rel -> rel instanceof Rel.Read read && read.step().equals(name)

@@ -1,0 +1,165 @@
+package reckon.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.RunningCluster.table;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.plan.Comparisons;
+import tools.jackson.databind.JsonNode;
+
+/** `reckon diff` on real processes. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("DifferencesTest")
+class DifferencesTest {
+    @TempDir
+    static Path folder;
+
+    static RunningCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new RunningCluster(folder, "--workers", 2, "--slots", 1, "--worker-memory", "800m");
+        Files.createDirectories(cluster.input());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void repeatsAndNullsCountAndAnyNameWillDo() {
+        String sql = """
+                CREATE TABLE "my table" AS SELECT v AS "a ""b", [v] AS _difference FROM (VALUES %s) t(v);
+                CREATE TABLE _summary AS SELECT range AS removed FROM range(%d);
+                """;
+        cluster.run("odd/[k]*", sql.formatted("('x'), ('x'), ('x'), (NULL), ('same')", 0))
+                .expect(0);
+        String trial = tried(sql.formatted("('x'), (''), ('same')", 5000), "--replaces", "odd/[k]*");
+
+        JsonNode found = cluster.call("diff", trial).expect(1).json();
+        assertThat(rowsOf(found.at("/tables/1")))
+                .containsExactly("1 [\"\",\"['']\"]", "-2 [\"x\",\"[x]\"]", "-1 [null,\"[NULL]\"]");
+        assertThat(found.at("/tables/1/removed").asInt()).isEqualTo(3);
+        assertThat(found.at("/tables/0/added").asInt()).isEqualTo(5000);
+        assertThat(found.at("/tables/0/rows")).hasSize(20);
+        assertThat(table(found, "__summary")).hasSize(5000);
+
+        Reckon.Result text =
+                Reckon.call("diff", trial, "--cluster", cluster.dir()).expect(1);
+        assertThat(text.out())
+                .contains(
+                        "my table: 2 rows alike, 3 removed, 1 added",
+                        "  -2  x ",
+                        "  +1  '' ",
+                        found.path("output").asString());
+        assertThat(text.err()).contains("not real");
+        assertThat(Reckon.call("status", "--cluster", cluster.dir()).out())
+                .contains(trial)
+                .doesNotContain(found.path("key").asString());
+    }
+
+    @Test
+    void aTrialSaysThatAllItsTablesAreEmpty() throws IOException {
+        Path pipeline =
+                Files.writeString(folder.resolve("empty.sql"), "CREATE TABLE nothing AS FROM 'one.csv' WHERE i > 1");
+        Files.writeString(cluster.input().resolve("one.csv"), "i\n1\n");
+        Reckon.Result trial = Reckon.call(
+                        "run", pipeline, "--input", cluster.input(), "--dry-run", "--cluster", cluster.dir())
+                .expect(0);
+        assertThat(trial.err()).contains("All tables of this trial are empty");
+        assertThat(trial.out()).contains("1 input file, 1 row read,", "nothing: 0 rows");
+    }
+
+    @Test
+    void whatIsDrawnIsLeftOutWhereverItShows() {
+        String sql = """
+                CREATE TABLE bills AS SELECT id, next_number('D', id) AS no, uuid() AS ticket, now() AS made FROM range(1, 4) t(id);
+                CREATE TABLE lines AS SELECT id, printf('D%05d', no) AS document FROM bills;
+                CREATE TABLE last AS SELECT max(no) AS no FROM bills;
+                """;
+        cluster.run("drawn", sql).expect(0);
+        assertThat(Reckon.call("status", "--cluster", cluster.dir()).out())
+                .contains("drawn: This pipeline draws numbers");
+        cluster.run("drawn again", sql, "--replaces", "drawn", "--again").expect(0);
+        cluster.call("diff", "drawn again").expect(1);
+        assertThat(Reckon.call("diff", "drawn again", "--ignore", "bills.made", "--cluster", cluster.dir())
+                        .expect(0)
+                        .out())
+                .contains("has the same rows", "without no, ticket, made", "without document", "only counted");
+    }
+
+    @Test
+    void tablesColumnsAndTypesMayChange() {
+        cluster.run("shape", """
+                CREATE TABLE t AS SELECT id, 1.50::DECIMAL(9, 2) AS price, id AS code, 1 AS old FROM range(9, 11) r(id);
+                CREATE TABLE was AS SELECT 1 AS i;
+                """).expect(0);
+        String trial = tried("""
+                CREATE TABLE T AS SELECT if(id = 9, 1.501, 1.5)::DECIMAL(12, 3) AS price, ID, id::VARCHAR AS code, 1 AS new FROM range(9, 11) r(ID);
+                CREATE TABLE will AS SELECT 1 AS i LIMIT 0;
+                """);
+        JsonNode found = cluster.call("diff", "shape", trial).expect(1).json();
+        assertThat(found.at("/tables/0/changed_columns").findValuesAsString("column"))
+                .containsExactly("price", "code", "new", "old");
+        assertThat(rowsOf(found.at("/tables/0")))
+                .containsExactly("-1 [\"1.5\",\"9\",\"9\"]", "1 [\"1.501\",\"9\",\"9\"]");
+        assertThat(Reckon.call("diff", "shape", trial, "--cluster", cluster.dir())
+                        .out())
+                .contains("was: gone, with 1 row", "will: new, with 0 rows");
+    }
+
+    @Test
+    void aMistakeIsRefusedAndNoOtherPipelineReadsATrial() {
+        String sql = "CREATE TABLE plain AS SELECT 1 AS i";
+        cluster.run("plain", sql).expect(0);
+        String trial = tried(sql);
+        assertThat(cluster.call("diff", trial).expect(2).err()).contains("replaces no run");
+        assertThat(cluster.call("diff", "nobody", trial).expect(2).err()).contains("no run with key 'nobody'");
+        assertThat(cluster.call("diff", trial, "nobody").expect(2).err()).contains("no run with key 'nobody'");
+        assertThat(cluster.call("diff", "plain", trial, "--ignore", "j")
+                        .expect(2)
+                        .err())
+                .contains("column j");
+        assertThat(cluster.call("output", trial, "--verify").expect(2).err()).contains("is a trial");
+        assertThat(cluster.run("checked", sql + "; FROM plain")
+                        .expect(1)
+                        .json()
+                        .path("error")
+                        .asString())
+                .startsWith("The check at line 1");
+        assertThat(cluster.call("diff", "checked").expect(2).err()).contains("is failed");
+        assertThat(cluster.call("token", "revoke", "cluster").expect(2).err()).contains("credentials");
+        cluster.call("retire", "plain").expect(0);
+        assertThat(cluster.call("diff", "plain", trial).expect(2).err()).contains("is retired");
+
+        String id = cluster.call("show", trial).expect(0).json().path("run_id").asString();
+        cluster.run("diff-1", "CREATE TABLE plain AS FROM 'published/" + new Comparisons.Table(id, 0).path() + "'")
+                .expect(2);
+    }
+
+    static List<String> rowsOf(JsonNode table) {
+        return table.path("rows")
+                .valueStream()
+                .map(row -> row.path("difference") + " " + row.path("values"))
+                .toList();
+    }
+
+    private static String tried(String sql, Object... options) {
+        return cluster.run("tried", sql, RunningCluster.join(List.of("--dry-run"), options))
+                .expect(0)
+                .json()
+                .path("key")
+                .asString();
+    }
+}

@@ -1,0 +1,66 @@
+package reckon.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.Http.ok;
+
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.local.LocalCluster;
+
+/** A full queue is no fault of the pipeline that meets it. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("FullQueueTest")
+class FullQueueTest {
+    private static final String ENDLESS = "CREATE TABLE old AS SELECT next_number('INV', 1) AS no, s"
+            + " FROM (SELECT bit_xor(hash(range)) AS s FROM range(10000000000000))";
+    private static final String NIGHT = "CREATE TABLE bills AS SELECT next_number('INV', 1) AS no";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void itAsksForPatienceAndLetsAHigherRunIn() throws Exception {
+        try (var cluster =
+                RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m")) {
+            String input = Files.createDirectories(cluster.input()).toString();
+            Http client = new Http(
+                    cluster.coordinator(false),
+                    new LocalCluster(cluster.dir()).credentials().token());
+            BiFunction<String, String, HttpResponse<String>> backfill = (key, sql) -> client.post(
+                    "/v1/runs", Map.of("key", key, "sql", sql, "input", input, "priority", "low", "again", true));
+            ok(backfill.apply("first", ENDLESS));
+            IntStream.range(1, 256).parallel().forEach(i -> ok(backfill.apply("old-" + i, NIGHT)));
+
+            HttpResponse<String> full = backfill.apply("one-more", NIGHT);
+            assertThat(full.statusCode()).isEqualTo(503);
+            assertThat(full.headers().firstValue("Retry-After")).isPresent();
+            assertThat(full.body()).contains("the queue is full");
+            assertThat(client.get("/v1/runs/one-more").statusCode()).isEqualTo(404);
+            ok(backfill.apply("old-1", NIGHT));
+
+            var waiting = CompletableFuture.supplyAsync(
+                    () -> cluster.run("report", "CREATE TABLE report AS SELECT 1 AS i", "--priority", "low"),
+                    Thread::startVirtualThread);
+            assertThat(cluster.run("tonight", NIGHT)
+                            .expect(0)
+                            .json()
+                            .at("/series/INV/last")
+                            .asInt())
+                    .isOne();
+            assertThat(waiting).isNotDone();
+            ok(client.post("/v1/runs/old-1/cancel", Map.of()));
+            waiting.join().expect(0);
+            assertThat(cluster.status().path("refusals")).isEmpty();
+        }
+    }
+}

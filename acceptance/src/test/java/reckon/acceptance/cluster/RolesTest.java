@@ -1,0 +1,284 @@
+package reckon.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.Http.ok;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.faults.LiveFiles;
+import reckon.api.Tokens;
+import reckon.local.LocalCluster;
+import reckon.plan.TokenRole;
+
+/** Every route and dangerous field with every token, at the leader and at a coordinator that does not lead. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("RolesTest")
+class RolesTest {
+    private static final String ENDLESS =
+            "CREATE TABLE w AS SELECT max(hash(a.range, b.range))::VARCHAR AS h FROM range(1000000) a, range(1000000) b";
+
+    /** The arguments name nothing, and the bodies are wrong, so a request that is let in changes nothing. */
+    private static final Map<TokenRole, List<String>> ROUTES = Map.of(
+            TokenRole.READER,
+            List.of(
+                    "GET /",
+                    "GET /page/X",
+                    "GET /metrics",
+                    "GET /v1/node",
+                    "GET /v1/status",
+                    "GET /v1/token",
+                    "GET /v1/runs/X",
+                    "GET /v1/runs/X/admission",
+                    "GET /v1/runs/X/analysis",
+                    "GET /v1/runs/X/detail",
+                    "GET /v1/runs/X/differences",
+                    "GET /v1/runs/X/output",
+                    "GET /v1/runs/X/output/verified",
+                    "GET /v1/runs/X/record",
+                    "GET /v1/indexes",
+                    "GET /v1/namespaces",
+                    "GET /iceberg/v1/config",
+                    "GET /iceberg/v1/namespaces",
+                    "GET /iceberg/v1/namespaces/X",
+                    "GET /iceberg/v1/namespaces/X/tables",
+                    "GET /iceberg/v1/namespaces/X/tables/X"),
+            TokenRole.SUBMITTER,
+            List.of("POST /v1/runs", "POST /v1/explain", "POST /v1/runs/X/cancel", "POST /v1/runs/X/differences"),
+            TokenRole.OPERATOR,
+            List.of(
+                    "POST /v1/runs/X/retire",
+                    "POST /v1/runs/X/void",
+                    "POST /v1/series/X",
+                    "POST /v1/series/X/advance",
+                    "POST /v1/indexes/adopt",
+                    "POST /v1/indexes/X/forget",
+                    "POST /v1/namespaces/X",
+                    "POST /v1/namespaces/X/drop",
+                    "GET /v1/tokens",
+                    "POST /v1/tokens/X",
+                    "POST /v1/tokens/X/revoke",
+                    "POST /v1/coordinators/replace",
+                    "POST /v1/coordinators/recover",
+                    "POST /v1/coordinators/catch-up"));
+
+    @TempDir
+    static Path folder;
+
+    static RunningCluster cluster;
+    static String clusterToken;
+    static final Map<TokenRole, String> tokens = new HashMap<>();
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m");
+        Files.createDirectories(cluster.input());
+        clusterToken = new LocalCluster(cluster.dir()).credentials().token();
+        for (TokenRole role : TokenRole.values()) {
+            tokens.put(role, create("a-" + role.text(), role));
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void eachRouteLetsInItsRoleAndThoseAboveAndNobodyElse() {
+        String revoked = create("gone", TokenRole.OPERATOR);
+        ok(new Http(follower(), clusterToken).post("/v1/tokens/gone/revoke", Map.of()));
+        for (String address : List.of(leader(), follower())) {
+            ROUTES.forEach((needed, routes) -> routes.forEach(route -> {
+                tokens.forEach((role, token) -> {
+                    var status =
+                            assertThat(call(new Http(address, token), route)).as("%s as %s", route, role);
+                    if (role.includes(needed)) {
+                        status.isIn(200, 400, 404, 422);
+                    } else {
+                        status.isEqualTo(403);
+                    }
+                });
+                for (String stranger : List.of("", "wrong", revoked, Tokens.draw())) {
+                    assertThat(call(new Http(address, stranger), route))
+                            .as(route)
+                            .isEqualTo(401);
+                }
+            }));
+            assertThat(new Http(address, "").get("/healthz").body()).isEqualTo("{\"ready\":true}");
+        }
+    }
+
+    @Test
+    void aBrowsersLoginCanOnlyRead() {
+        for (String address : List.of(leader(), follower())) {
+            for (String token : List.of(clusterToken, tokens.get(TokenRole.OPERATOR))) {
+                Http browser = Http.browser(address, token);
+                assertThat(call(browser, "GET /metrics")).isEqualTo(200);
+                assertThat(call(browser, "GET /v1/status")).isEqualTo(200);
+                assertThat(call(browser, "POST /v1/runs/X/retire")).isEqualTo(401);
+            }
+            assertThat(call(Http.browser(address, "wrong"), "GET /metrics")).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void theRoutesAboveAreAllThatTheManualHas() throws IOException {
+        List<String> tried = ROUTES.values().stream().flatMap(List::stream).toList();
+        assertThat(Pattern.compile("`((?:GET|POST) /v1/[A-Za-z/-]+)")
+                        .matcher(Files.readString(Path.of("../docs/api.md")))
+                        .results()
+                        .map(found -> found.group(1).replaceAll("KEY|NAME", "X")))
+                .hasSizeGreaterThan(15)
+                .isSubsetOf(tried);
+    }
+
+    @Test
+    void onlyAnOperatorSetsAGuardAsideButAnyoneMayTry() {
+        Http submitter = new Http(follower(), tokens.get(TokenRole.SUBMITTER));
+        Http operator = new Http(follower(), tokens.get(TokenRole.OPERATOR));
+        publish(submitter, "first", Map.of());
+        Map<String, Object> fields =
+                Map.of("again", true, "allow_duplicates", true, "allow_gaps", true, "replaces", "first");
+        String revoked = create("former", TokenRole.OPERATOR);
+        ok(operator.post("/v1/tokens/former/revoke", Map.of()));
+        fields.forEach((field, value) -> {
+            Map.of(tokens.get(TokenRole.READER), 403, revoked, 401, "", 401)
+                    .forEach((token, status) -> assertThat(new Http(operator.address(), token)
+                                    .post("/v1/runs", run(field, Map.of(field, value)))
+                                    .statusCode())
+                            .isEqualTo(status));
+            HttpResponse<String> refusal = submitter.post("/v1/runs", run(field, Map.of(field, value)));
+            assertThat(refusal.statusCode()).isEqualTo(403);
+            assertThat(refusal.body()).contains(field, "operator");
+            assertThat(submitter.get("/v1/runs/" + field).statusCode()).isEqualTo(404);
+            ok(submitter.post("/v1/runs", run(field, Map.of(field, value, "dry_run", true))));
+            publish(operator, field, Map.of(field, value));
+            assertThat(ok(submitter.get("/v1/runs/" + field + "/record"))
+                            .path("overrides")
+                            .toString())
+                    .isEqualTo("[\"" + field + "\"]");
+        });
+    }
+
+    @Test
+    void aReaderMountsNothingAndNoRoleReachesANodesFolders() {
+        String closed = cluster.dir().resolve("credentials").toString();
+        Map<String, Object> byMount =
+                Map.of("mounts", Map.of("m", closed), "sql", "CREATE TABLE t AS FROM read_csv('m/token')");
+        Map<String, Object> byInput = Map.of("input", closed, "sql", "CREATE TABLE t AS FROM read_csv('token')");
+        tokens.forEach((role, token) -> {
+            for (String route : List.of("/v1/runs", "/v1/explain")) {
+                for (Map<String, Object> fields : List.of(byMount, byInput)) {
+                    HttpResponse<String> refusal = new Http(follower(), token).post(route, run("closed", fields));
+                    assertThat(refusal.statusCode()).isEqualTo(role == TokenRole.READER ? 403 : 400);
+                    assertThat(refusal.body())
+                            .contains(role == TokenRole.READER ? "submitter" : "no run may read")
+                            .doesNotContain(clusterToken);
+                }
+            }
+        });
+    }
+
+    @Test
+    void aSubmitterCancelsOnlyItsOwnRuns() {
+        Http own = new Http(follower(), tokens.get(TokenRole.SUBMITTER));
+        Http other = new Http(follower(), create("other", TokenRole.SUBMITTER));
+        ok(own.post("/v1/runs", run("own", Map.of("sql", ENDLESS))));
+        // To attach to a run does not make it one's own.
+        ok(other.post("/v1/runs", run("own", Map.of("sql", ENDLESS))));
+        assertThat(other.post("/v1/runs/own/cancel", Map.of()).statusCode()).isEqualTo(403);
+        assertThat(ok(other.get("/v1/runs/own")).path("state").asString()).isEqualTo("running");
+        assertThat(ok(own.post("/v1/runs/own/cancel", Map.of())).path("state").asString())
+                .isEqualTo("failed");
+    }
+
+    @Test
+    void aReadThatWaitsEndsWithItsToken() throws InterruptedException {
+        Http operator = new Http(leader(), clusterToken);
+        Http reader = new Http(follower(), create("waiter", TokenRole.READER));
+        ok(operator.post("/v1/runs", run("awaited", Map.of("sql", ENDLESS))));
+        var answer = CompletableFuture.supplyAsync(
+                () -> reader.get("/v1/runs/awaited?wait=600"), Thread::startVirtualThread);
+        Thread.sleep(2000);
+        assertThat(answer).isNotDone();
+        ok(operator.post("/v1/tokens/waiter/revoke", Map.of()));
+        ok(operator.post("/v1/runs/awaited/cancel", Map.of()));
+        assertThat(answer.join().statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void aNameIsUsedOnceAndNoSecretIsStored() throws IOException {
+        String secret = cluster.call("token", "create", "once", "--role", "reader")
+                .expect(0)
+                .json()
+                .path("token")
+                .asString();
+        ok(new Http(follower(), secret).get("/v1/status"));
+        cluster.call("token", "revoke", "once").expect(0);
+        assertThat(cluster.call("token", "create", "once", "--role", "reader")
+                        .expect(2)
+                        .err())
+                .contains("used once");
+        cluster.call("token", "create", "cluster", "--role", "reader").expect(2);
+        cluster.call("token", "create", "boss", "--role", "admin").expect(2);
+        cluster.call("token", "revoke", "nobody").expect(2);
+        assertThat(cluster.call("token", "list").expect(0).out())
+                .contains("once")
+                .doesNotContain("boss", "sha256");
+        for (Path file : LiveFiles.under(cluster.dir())
+                .filter(path -> path.toString().contains("coordinator"))
+                .toList()) {
+            assertThat(new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1))
+                    .as(file.toString())
+                    .doesNotContain(secret, tokens.get(TokenRole.READER));
+        }
+    }
+
+    private static int call(Http client, String route) {
+        String path = route.split(" ")[1];
+        return (route.startsWith("GET") ? client.get(path) : client.post(path, Map.of("no_such_field", 1)))
+                .statusCode();
+    }
+
+    private static void publish(Http client, String key, Map<String, Object> fields) {
+        ok(client.post("/v1/runs", run(key, fields)));
+        assertThat(ok(client.get("/v1/runs/" + key + "?wait=600")).path("state").asString())
+                .isEqualTo("published");
+    }
+
+    private static Map<String, Object> run(String key, Map<String, Object> fields) {
+        Map<String, Object> request = new HashMap<>(
+                Map.of("key", key, "input", cluster.input().toString(), "sql", "CREATE TABLE t AS SELECT 1 AS i"));
+        request.putAll(fields);
+        return request;
+    }
+
+    private static String create(String name, TokenRole role) {
+        return ok(new Http(follower(), clusterToken).post("/v1/tokens/" + name, Map.of("role", role.text())))
+                .path("token")
+                .asString();
+    }
+
+    private static String leader() {
+        return cluster.coordinator(true);
+    }
+
+    private static String follower() {
+        return cluster.coordinator(false);
+    }
+}

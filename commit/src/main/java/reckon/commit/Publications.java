@@ -1,0 +1,214 @@
+package reckon.commit;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.commit.Later.Done;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.plan.Lists;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.WarehouseMark;
+import reckon.raft.Outcome;
+
+/**
+ * Makes committed runs visible, in the order of their commits. Each pass starts from what the ledger has, so it finishes
+ * what an earlier pass or leader has left. One pass a second also looks at the warehouse.
+ */
+final class Publications {
+    private static final Duration RETRY = Duration.ofMillis(250);
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+    private final Term term;
+    private final Custody custody;
+    private final Health health;
+    private final Confirmations confirmations;
+
+    private Map<String, Long> visibleAtMillis = Map.of();
+    private @Nullable LostFiles lost;
+    private boolean hasWorked;
+    private boolean isPassing;
+    private long nextPassMillis;
+    private long nextLookMillis;
+    private boolean isWanted;
+
+    Publications(Term term, Custody custody, Health health, Confirmations confirmations) {
+        this.term = term;
+        this.custody = custody;
+        this.health = health;
+        this.confirmations = confirmations;
+        nextPassMillis = term.now.millis();
+        nextLookMillis = term.now.millis();
+    }
+
+    Map<String, Long> visibleAtMillis() {
+        return visibleAtMillis;
+    }
+
+    @Nullable
+    LostFiles lost() {
+        return lost;
+    }
+
+    boolean hasWorked() {
+        return hasWorked;
+    }
+
+    void tick() {
+        if (!isPassing && term.isPast(nextPassMillis)) {
+            wake();
+        }
+    }
+
+    /** A run may have been committed. */
+    void wake() {
+        isWanted = true;
+        if (!isPassing) {
+            isPassing = true;
+            Later<Done> passes =
+                    Later.until(() -> pass().map(_ -> Optional.of(Done.DONE).filter(_ -> !isWanted)));
+            passes.atEnd(() -> {
+                isPassing = false;
+                nextPassMillis = term.millisIn(RETRY);
+            });
+            term.detach(passes);
+        }
+    }
+
+    private Later<Done> pass() {
+        isWanted = false;
+        boolean wasInStep = custody.isInStep();
+        return Later.start(this::lookAndPublish)
+                .recover(RuntimeException.class, health::failed)
+                .run(_ -> {
+                    if (custody.standing() instanceof Standing.Unseen) {
+                        term.effects.offerLeadership();
+                    }
+                    if (!hasWorked || wasInStep != custody.isInStep()) {
+                        health.problem()
+                                .ifPresent(problem -> term.effects.warn("Nothing is published: " + problem, null));
+                        hasWorked = true;
+                    }
+                });
+    }
+
+    private Later<Done> lookAndPublish() {
+        List<Publication> waiting = Lists.filter(
+                term.read(LedgerView::unpublished),
+                run -> !visibleAtMillis.containsKey(run.receipt().runId()));
+        // A run that was just confirmed does not wait for the routine look. Its entry is a look of its own.
+        boolean isDue = term.isPast(nextLookMillis)
+                && waiting.stream()
+                        .noneMatch(run -> confirmations.has(run.receipt().runId(), term.now.millis()));
+        boolean looks = isDue || health.trouble() != null || custody.standing() instanceof Standing.Unknown;
+        return Later.onlyIf(looks, this::look)
+                .then(_ -> Later.onlyIf(custody.isInStep(), () -> publishAll(waiting)))
+                .then(_ -> Later.onlyIf(looks, this::finishLook));
+    }
+
+    private Later<Done> look() {
+        long startMillis = term.now.millis();
+        return custody.verify()
+                .run(isInStep -> nextLookMillis = Math.max(
+                        term.millisIn(BETWEEN_LOOKS), isInStep ? startMillis : 2 * term.now.millis() - startMillis));
+    }
+
+    private Later<Done> finishLook() {
+        return custody.recordNewSeries()
+                .then(_ -> Later.onlyIf(custody.isInStep(), custody::requireWritable))
+                .run(_ -> health.worksHere());
+    }
+
+    private Later<Done> publishAll(List<Publication> waiting) {
+        return Later.allMatch(waiting, custody::enter)
+                .then(areEntered -> areEntered ? Later.allMatch(waiting, this::publish) : Later.of(false))
+                .run(areVisible -> lost = areVisible ? null : lost);
+    }
+
+    /** Gives whether the run is visible. */
+    private Later<Boolean> publish(Publication run) {
+        long startMillis = term.now.millis();
+        Later<Boolean> isReady = confirmations.take(run.receipt().runId(), run.files(), startMillis)
+                ? Later.of(true)
+                : isWorthALook(run.receipt()) ? examine(run) : Later.of(false);
+        return isReady.then(ready -> ready ? custody.publish(run) : Later.of(Optional.<WarehouseMark>empty()))
+                .map(mark -> {
+                    mark.ifPresent(found -> noteVisible(run, found, term.now.millis() - startMillis));
+                    return mark.isPresent();
+                });
+    }
+
+    private Optional<LostFiles> lostOf(Receipt run) {
+        return Optional.ofNullable(lost).filter(known -> known.run().runId().equals(run.runId()));
+    }
+
+    private boolean isWorthALook(Receipt run) {
+        LostFiles known = lostOf(run).orElse(null);
+        if (known != null && term.read(known::isBeingMade)) {
+            lost = known.beingMadeAt(term.now.millis());
+            return false;
+        }
+        return known == null || term.read(view -> known.isWorthALook(view, term.now.millis()));
+    }
+
+    /** Gives whether a run that another leader, or an earlier pass, has confirmed can still be published. */
+    private Later<Boolean> examine(Publication run) {
+        Receipt receipt = run.receipt();
+        // With its place barred, a leader got no further than this with an operator's wish.
+        return term.ask(new Request.IsBarred(receipt))
+                .then(isBarred -> isBarred
+                        ? custody.makeVoid(receipt).map(_ -> false)
+                        : term.ask(new Request.Shows(receipt))
+                                .then(isShown -> isShown ? examineShown(receipt) : examineStaged(run)));
+    }
+
+    /** A run that was made again has two sets of claims, and those of the visible rows count. */
+    private Later<Boolean> examineShown(Receipt known) {
+        return custody.verify().then(isInStep -> {
+            if (!isInStep) {
+                return Later.of(false);
+            }
+            return term.ask(new Request.Find(known.key()))
+                    .then(found -> found.filter(
+                                    shown -> !shown.receipt().profile().hasRowsOf(known.profile()))
+                            .map(other -> term.require(new Command.Await(other)).map(_ -> false))
+                            .orElseGet(() -> Later.of(true)));
+        });
+    }
+
+    private Later<Boolean> examineStaged(Publication run) {
+        return term.ask(new Request.MissingFiles(run.receipt().runId(), run.files()))
+                .then(missing -> custody.verify()
+                        .then(isInStep -> isInStep && !missing.isEmpty()
+                                ? makeAgain(run.receipt(), missing).map(_ -> false)
+                                : Later.of(isInStep)));
+    }
+
+    private Later<Done> makeAgain(Receipt run, List<OutputFile> missing) {
+        lost = lostOf(run).orElseGet(() -> LostFiles.of(run)).foundAt(term.now.millis());
+        term.effects.warn("Run %s is committed, and %s".formatted(run.key(), LostFiles.describe(missing)), null);
+        return term.read(view -> view.execution(run.runId()))
+                .map(last -> term.apply(new Command.MakeAgain(run.runId(), term.number, last.number()))
+                        .ignored())
+                .orElseGet(Later::done);
+    }
+
+    private void noteVisible(Publication run, WarehouseMark mark, long tookMillis) {
+        Receipt receipt = run.receipt();
+        Map<String, Long> all = new HashMap<>(visibleAtMillis);
+        all.put(receipt.runId(), term.now.epochMillis());
+        visibleAtMillis = Collections.unmodifiableMap(all);
+        term.effects.note("Run %s (%s) is published, with %d files, in %d ms"
+                .formatted(receipt.key(), receipt.runId(), run.files().size(), tookMillis));
+        term.detach(Later.until(() -> term.submit(new Command.MarkPublished(receipt.runId(), mark))
+                .then(outcome -> outcome instanceof Outcome.Applied
+                        ? Later.of(Optional.of(outcome))
+                        : term.after(RETRY).map(_ -> Optional.<Outcome>empty()))));
+    }
+}

@@ -1,0 +1,254 @@
+package reckon.commit;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.Receipt;
+import reckon.plan.WarehouseMark;
+import reckon.warehouse.Contents;
+import reckon.warehouse.Logbook;
+
+/**
+ * One comparison of the ledger with its warehouse. The ledger is read before the warehouse for what that must have, and
+ * after it for what the ledger must have.
+ *
+ * @param known the ledger's latest entry before the look
+ * @param runs the ledger's before the look
+ * @param missing the keys of the published ones that were not found, oldest first
+ * @param failures the ids of the runs whose failure the warehouse has recorded
+ * @param revived one of those that the ledger has open, or has committed without an entry
+ * @param lacking how the place differs, if it lacks the ledger's latest entry; else empty
+ */
+public record Survey(
+        String address,
+        boolean isFounder,
+        @Nullable WarehouseMark known,
+        List<Run> runs,
+        Logbook.Reading logbook,
+        Contents contents,
+        List<String> missing,
+        Set<String> failures,
+        Optional<Run> revived,
+        String lacking) {
+    static final String RECOVER = "`reckon coordinator recover`";
+    static final String ACCEPT_LOSS = "`reckon coordinator recover --accept-loss`";
+    private static final String WAY_ON = ". Mount or restore the right one. If it is lost for good, run " + ACCEPT_LOSS;
+
+    private static final int SHORT_HISTORY_RUNS = 64;
+
+    private record Found(Logbook.Reading logbook, Contents contents, Set<String> failures) {}
+
+    static Later<Survey> take(Term term) {
+        return take(term, true);
+    }
+
+    /** Of a long history it reads no manifest of a run that the ledger knows, and so finds none missing. */
+    static Later<Survey> takeQuickly(Term term) {
+        return take(term, !term.read(Survey::hasLongHistory));
+    }
+
+    /** Then whatever takes a request for each run, or a listing of them all, is left to the audits. */
+    public static boolean hasLongHistory(LedgerView view) {
+        return view.warehouse().isPresent() && view.published().all().size() > SHORT_HISTORY_RUNS;
+    }
+
+    private static Later<Survey> take(Term term, boolean isWhole) {
+        WarehouseMark known = term.read(LedgerView::warehouse).orElse(null);
+        List<Run> runs = term.read(LedgerView::runs);
+        Request<Contents> request = isWhole ? new Request.ReadContents() : new Request.PlacesBeyond(keysTaken(runs));
+        return term.ask(new Request.ReadLogbook(known))
+                .then(logbook -> term.ask(request)
+                        .then(contents -> term.ask(new Request.ReadFailures())
+                                .map(failures -> new Found(logbook, contents, failures))))
+                .then(found -> complete(term, known, runs, isWhole, found));
+    }
+
+    private static Later<Survey> complete(
+            Term term, @Nullable WarehouseMark known, List<Run> runs, boolean isWhole, Found found) {
+        Later<List<String>> missing =
+                !isWhole ? Later.of(List.of()) : term.ask(new Request.MissingRuns(runs, found.contents()));
+        Later<Optional<Run>> revived = revivedAmong(found.failures(), term);
+        Later<String> lacking = known == null || reaches(found.logbook().last(), known)
+                ? Later.of("")
+                : term.ask(new Request.DescribeAgainst(known));
+        return missing.then(keys -> revived.then(run -> lacking.map(how -> new Survey(
+                term.warehouseAddress,
+                term.effects.isFounder(),
+                known,
+                runs,
+                found.logbook(),
+                found.contents(),
+                keys,
+                found.failures(),
+                run,
+                how))));
+    }
+
+    private static boolean reaches(Logbook.@Nullable Entry last, WarehouseMark known) {
+        return last != null
+                && last.mark().warehouseId().equals(known.warehouseId())
+                && last.mark().epoch() >= known.epoch()
+                && last.mark().entry() >= known.entry();
+    }
+
+    /** An entry outweighs a failure, which a ledger can record in the moment in which a recovery fences it out. */
+    private static Later<Optional<Run>> revivedAmong(Set<String> failures, Term term) {
+        List<Run> open = Lists.filter(
+                term.read(LedgerView::runs),
+                run -> failures.contains(run.id())
+                        && (run.state().isUndecided() || run.state() == Run.State.COMMITTED));
+        Later<List<Receipt>> entered = open.stream().allMatch(run -> run.state().isUndecided())
+                ? Later.of(List.of())
+                : term.ask(new Request.ReadLogbook(null)).map(Logbook.Reading::receipts);
+        return entered.map(receipts -> open.stream()
+                .filter(run -> run.state().isUndecided()
+                        || receipts.stream()
+                                .noneMatch(receipt -> receipt.runId().equals(run.id())))
+                .findFirst());
+    }
+
+    /** None if another ledger has taken the warehouse over. */
+    List<Logbook.Entry> entriesOfThisEpoch() {
+        Logbook.Entry last = logbook.last();
+        return known != null && last != null && last.mark().epoch() == known.epoch() ? logbook.entries() : List.of();
+    }
+
+    /** Empty if the two are in step, or the warehouse is free to be taken. */
+    Optional<Standing> objection(LedgerView view) {
+        return unseen().<Standing>map(Standing.Unseen::new)
+                .or(() -> behind(contents, view)
+                        .or(() -> Optional.of("the ledger was forced to go on, and may have lost entries; " + RECOVER
+                                        + " finishes that")
+                                .filter(_ -> wasForced(view)))
+                        .map(problem -> new Standing.Behind(problem, logbook.last(), isOutdated(view))));
+    }
+
+    /** Whether the warehouse shows that the ledger has missed nothing. */
+    boolean findsLedgerCurrent(LedgerView view) {
+        return unseen().isEmpty() && !isOutdated(view);
+    }
+
+    /** Whether the warehouse shows that the ledger has missed something. A run alone may have been copied there by mistake. */
+    private boolean isOutdated(LedgerView view) {
+        return known == null || behind(new Contents(List.of(), List.of()), view).isPresent();
+    }
+
+    private Optional<String> unseen() {
+        Logbook.Entry last = logbook.last();
+        if (!logbook.damage().isEmpty()) {
+            return Optional.of("in the logbook of the warehouse %s, %s. Restore that file, or run %s"
+                    .formatted(address, logbook.damage().getFirst(), ACCEPT_LOSS));
+        }
+        if (known == null) {
+            return last == null && contents.receipts().isEmpty() ? unlessNew() : Optional.empty();
+        }
+        if (reaches(last, known)) {
+            return Optional.empty();
+        }
+        if (last != null && !last.mark().warehouseId().equals(known.warehouseId()) && mayAdopt()) {
+            return Optional.empty();
+        }
+        return Optional.of("the warehouse %s %s%s%s"
+                .formatted(
+                        address,
+                        lacking,
+                        missing.isEmpty() ? "" : ", and lacks run '" + missing.getLast() + "'",
+                        WAY_ON));
+    }
+
+    /** A warehouse of stored format 1 has no identity, and its owner could delete runs by hand, but not all. */
+    private Optional<String> unlessNew() {
+        if (!missing.isEmpty()) {
+            return Optional.of("the warehouse %s lacks every published run, such as '%s'%s"
+                    .formatted(address, missing.getLast(), WAY_ON));
+        }
+        return isFounder
+                ? Optional.empty()
+                : Optional.of("the warehouse %s is empty or not mounted, and this coordinator's folder was lost%s"
+                        .formatted(address, WAY_ON));
+    }
+
+    /**
+     * Whether a recovery may go on in a warehouse of another identity: if the ledger has no run to lose, or a backup was
+     * copied over its own.
+     */
+    boolean mayAdopt() {
+        return keysTaken(runs).isEmpty()
+                || logbook.entries().stream().anyMatch(entry -> entry.mark().equals(known));
+    }
+
+    private Optional<String> behind(Contents found, LedgerView view) {
+        Logbook.Entry last = logbook.last();
+        if (last != null && known != null && !last.mark().warehouseId().equals(known.warehouseId())) {
+            return Optional.of("another cluster's warehouse, or its backup, has taken the place of this one's; "
+                    + RECOVER + " takes it over, and that cluster publishes nothing more");
+        }
+        if (last != null && known != null && last.mark().epoch() > known.epoch()) {
+            return Optional.of(("the warehouse was taken over by a recovery (epoch %d, and this ledger has %d), so this"
+                            + " ledger publishes nothing more. Use the recovered coordinators and stop these. If"
+                            + " there are no others, run %s")
+                    .formatted(last.mark().epoch(), known.epoch(), RECOVER));
+        }
+        return newsIn(found, logbook.receipts(), logbook.series(), view)
+                .or(() -> revived.map(run ->
+                        "the warehouse has recorded that run '%s' failed or was cancelled, which this ledger does not know; %s catches the ledger up"
+                                .formatted(run.key(), RECOVER)));
+    }
+
+    /** A forced recovery gives the ledger a new id, which it has not written into the logbook before it has caught up. */
+    boolean wasForced(LedgerView view) {
+        String id = view.ledgerId();
+        return logbook.entries().stream()
+                .anyMatch(
+                        entry -> entry.mark().equals(known) && !entry.ledgerId().equals(id));
+    }
+
+    /** What the warehouse holds and the ledger must learn before it goes on, with the way on. */
+    static Optional<String> newsIn(
+            Contents contents, List<Receipt> entered, SortedMap<String, Long> series, LedgerView view) {
+        List<Receipt> receipts = Lists.join(contents.receipts(), entered);
+        List<Receipt> unknown = view.unknownOf(receipts);
+        SortedMap<String, Long> own = view.committedSeries();
+        Optional<String> run = unknown.stream()
+                .filter(receipt -> !isTakenByAnother(receipt, view))
+                .map(receipt -> "runs that this ledger does not know, such as '" + receipt.key() + "'")
+                .findFirst();
+        Stream<Map<String, Long>> ends =
+                Stream.concat(Stream.of(series), unknown.stream().map(Receipt::seriesEnds));
+        return run.or(() -> ends.flatMap(all -> all.entrySet().stream())
+                        .filter(end -> end.getValue() > own.getOrDefault(end.getKey(), -1L))
+                        .map(end -> "numbers that this ledger does not know, of series '" + end.getKey() + "'")
+                        .findFirst())
+                .map(news ->
+                        "the warehouse holds %s; %s catches the ledger up. If a run was copied there by mistake, move it away instead"
+                                .formatted(news, RECOVER))
+                .or(() -> contents.damageBeyond(keysTaken(view.runs())).map(Survey::unknownDamage));
+    }
+
+    static String unknownDamage(String cause) {
+        return "%s. The ledger does not know that run. Restore the file and run %s, or move it away"
+                .formatted(cause, RECOVER);
+    }
+
+    /** A run that clients have seen committed keeps its key, whatever lies in its place. */
+    static boolean isTakenByAnother(Receipt receipt, LedgerView view) {
+        return view.run(receipt.key())
+                .filter(run -> keepsKey(run) && !run.id().equals(receipt.runId()))
+                .isPresent();
+    }
+
+    static List<String> keysTaken(List<Run> runs) {
+        return runs.stream().filter(Survey::keepsKey).map(Run::key).toList();
+    }
+
+    private static boolean keepsKey(Run run) {
+        return run.state().isCommitted() || run.state() == Run.State.VOID;
+    }
+}

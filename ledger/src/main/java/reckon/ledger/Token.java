@@ -1,0 +1,13 @@
+package reckon.ledger;
+
+import reckon.plan.TokenRole;
+
+/**
+ * A named token, without its secret. It is a stored format. A revoked one stays, so that a name in a run's record means
+ * one token for good.
+ */
+public record Token(String name, TokenRole role, String sha256, long createdAtMillis, boolean revoked) {
+    Token asRevoked() {
+        return new Token(name, role, sha256, createdAtMillis, true);
+    }
+}

@@ -1,0 +1,10 @@
+package reckon.api;
+
+/** The submission was not taken, and is to be repeated once a run has ended. */
+public final class QueueFullException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public QueueFullException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,22 @@
+package reckon.api;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** The secrets of named tokens. Their form tells them from a wrong token of the cluster, also without a leader. */
+public final class Tokens {
+    private static final String PREFIX = "reckon_";
+    private static final int BYTES = 32;
+
+    private Tokens() {}
+
+    public static String draw() {
+        byte[] secret = new byte[BYTES];
+        new SecureRandom().nextBytes(secret);
+        return PREFIX + HexFormat.of().formatHex(secret);
+    }
+
+    public static boolean isWellFormed(String token) {
+        return token.matches(PREFIX + "[0-9a-f]{" + 2 * BYTES + "}");
+    }
+}

@@ -1,0 +1,180 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reckon.api.ClusterStatus;
+import reckon.api.NotLeaderException;
+import reckon.api.Route;
+import reckon.api.RunStatus;
+import reckon.commit.RecordedNumbers;
+import reckon.coordinator.admission.Ticket;
+import reckon.coordinator.running.SchedulerHost;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Refusal;
+import reckon.ledger.Run;
+import reckon.plan.WarehouseMark;
+import reckon.protocol.WorkerInfo;
+import reckon.raft.Standing;
+import reckon.schedule.WorkerView;
+import reckon.web.Metrics;
+
+/**
+ * The routes of docs/api.md that tell how this node and the cluster stand.
+ *
+ * @param leadership throws unless this coordinator leads
+ */
+record StatusApi(
+        CoordinatorConfig config, Services services, Supplier<Leadership> leadership, BooleanSupplier warmingUp) {
+    private static final int LISTED_RUNS = 1000;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/healthz", _ -> Optional.of(health())).openTo(null),
+                Route.get("/v1/node", _ -> Optional.of(self())),
+                Route.get("/v1/status", _ -> Optional.of(status(leadership.get()))),
+                Route.get("/metrics", _ -> Optional.of(metrics())));
+    }
+
+    /** Whether a request to this coordinator can be answered: it votes, and knows a leader. */
+    private Route.Answer health() {
+        boolean ready = services.majority().ledger().standing().phase() == Standing.Phase.VOTING
+                && services.majority().ledger().leaderId().isPresent();
+        return new Route.Answer(ready ? 200 : 503, Map.of("ready", ready));
+    }
+
+    private ClusterStatus.Self self() {
+        Standing standing = services.majority().ledger().standing();
+        return new ClusterStatus.Self(
+                config.id(),
+                config.address().toString(),
+                ProcessHandle.current().pid(),
+                ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .toMillis()
+                        / 1000.0,
+                config.folder().toString(),
+                standing.phase() != Standing.Phase.VOTING
+                        ? standing.detail()
+                        : warmingUp.getAsBoolean() ? "warming up" : null,
+                standing.phase() == Standing.Phase.BLOCKED,
+                services.majority().otherLeader());
+    }
+
+    private ClusterStatus status(Leadership leader) {
+        record Read(List<Run> runs, List<Refusal> refusals, SortedMap<String, Long> series) {}
+        Optional<String> outdated = leader.publisher().whyOutdated();
+        List<Ticket> underWay =
+                outdated.isPresent() ? List.of() : leader.admission().underWay();
+        Read read = services.majority()
+                .readFresh(view -> outdated.isPresent()
+                        ? new Read(List.of(), view.refusals(), new TreeMap<>())
+                        : new Read(view.runs(), view.refusals(), view.series()));
+        RecordedNumbers recorded =
+                leader.publisher().awaitNumbers(read.runs(), read.series().keySet());
+        return new ClusterStatus(
+                services.majority().ledger().members().stream()
+                        .map(member -> new ClusterStatus.Coordinator(
+                                member.id(),
+                                CoordinatorConfig.addressOf(member).toString(),
+                                member.id().equals(config.id())))
+                        .toList(),
+                workers(leader.scheduler()),
+                listed(leader, read.runs(), underWay, recorded),
+                read.refusals().stream()
+                        .map(refusal -> new ClusterStatus.Refusal(
+                                refusal.key(),
+                                Instant.ofEpochMilli(refusal.submittedAtMillis())
+                                        .toString(),
+                                refusal.error()))
+                        .toList(),
+                recorded.shown(read.series(), read.runs()),
+                leader.catalog().lastKnown(),
+                warehouse(leader.publisher()
+                        .problem()
+                        .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
+                outdated.map(_ -> leader.publisher().isBehind()
+                                ? "the ledger is behind its warehouse"
+                                : "the ledger has not been compared with its warehouse since the start")
+                        .orElse(null));
+    }
+
+    private ClusterStatus.Warehouse warehouse(Optional<String> problem) {
+        Optional<WarehouseMark> mark = services.majority().read(LedgerView::warehouse);
+        return new ClusterStatus.Warehouse(
+                services.warehouseAddress(),
+                mark.map(WarehouseMark::warehouseId).orElse(null),
+                mark.map(WarehouseMark::epoch).orElse(0L),
+                problem.orElse(null));
+    }
+
+    /** One for each key. A submission that is being planned takes the place of its key's failed run. */
+    private static List<RunStatus> listed(
+            Leadership leader, List<Run> runs, List<Ticket> underWay, RecordedNumbers recorded) {
+        Map<String, Ticket> planning = new LinkedHashMap<>();
+        underWay.forEach(ticket -> planning.putIfAbsent(ticket.submission.key(), ticket));
+        List<RunStatus> listed = new ArrayList<>();
+        for (int i = 0; i < runs.size(); i++) {
+            Run run = runs.get(i);
+            Ticket again = planning.get(run.key());
+            if (run.state() != Run.State.FAILED
+                    || again == null
+                    || again.submission.time().toEpochMilli() <= run.admittedAtMillis()) {
+                planning.remove(run.key());
+                if (i >= runs.size() - LISTED_RUNS || run.state().isUndecided()) {
+                    listed.add(leader.views().status(run, recorded.has(run)));
+                }
+            }
+        }
+        planning.values().forEach(ticket -> listed.add(RunViews.beingPlanned(ticket)));
+        return listed;
+    }
+
+    private Route.Page metrics() {
+        try {
+            return Metrics.of(self(), Optional.of(status(leadership.get())));
+        } catch (NotLeaderException e) {
+            return Metrics.of(self(), Optional.empty());
+        }
+    }
+
+    private static List<ClusterStatus.Worker> workers(SchedulerHost scheduler) {
+        List<ClusterStatus.Worker> workers = new ArrayList<>();
+        scheduler.workers().forEach(view -> workers.add(worker(view, view.sitsOut())));
+        scheduler.keptOut().all().forEach(out -> {
+            workers.removeIf(worker -> worker.id().equals(out.worker().id()) && !worker.alive());
+            if (workers.stream()
+                    .noneMatch(worker -> worker.id().equals(out.worker().id()))) {
+                workers.add(worker(new WorkerView(out.worker(), false, 0), "kept out, since " + out.cause()));
+            }
+        });
+        return workers;
+    }
+
+    private static ClusterStatus.Worker worker(WorkerView view, @Nullable String waitingFor) {
+        WorkerInfo info = view.worker();
+        return new ClusterStatus.Worker(
+                info.id(),
+                info.machine(),
+                info.zone(),
+                info.address(),
+                info.slots(),
+                info.memoryBytes(),
+                info.pid(),
+                info.dir(),
+                view.alive(),
+                view.attempts(),
+                waitingFor);
+    }
+}

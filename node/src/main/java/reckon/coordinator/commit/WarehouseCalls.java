@@ -1,0 +1,55 @@
+package reckon.coordinator.commit;
+
+import reckon.commit.Later.Done;
+import reckon.commit.Request;
+import reckon.coordinator.custody.MissingRuns;
+import reckon.plan.Publication;
+import reckon.warehouse.Failures;
+import reckon.warehouse.Logbook;
+import reckon.warehouse.TrialOutput;
+import reckon.warehouse.Warehouse;
+
+/** Carries out the requests of the commit's state machine. It decides nothing, and blocks. */
+record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) {
+    @SuppressWarnings("unchecked") // Each case gives what its record declares.
+    <T> T perform(Request<T> request) {
+        return (T) answerTo(request);
+    }
+
+    private Object answerTo(Request<?> request) {
+        Logbook logbook = new Logbook(warehouse);
+        return switch (request) {
+            case Request.Identity _ -> logbook.identity();
+            case Request.DescribeAgainst(var known) -> logbook.describeAgainst(known);
+            case Request.ReadLogbook read -> logbook.read(read.known());
+            case Request.EndsAt(var last) -> logbook.endsAt(last);
+            case Request.FilesOf(var entry) -> logbook.filesOf(entry);
+            case Request.TakeOver take -> logbook.takeOver(take.before(), take.known(), take.ledgerId(), take.series());
+            case Request.Append append -> logbook.append(append.last(), append.series(), append.run());
+            case Request.Amend(var last, var batches) -> logbook.amend(last, batches);
+            case Request.ReadContents _ -> warehouse.contents();
+            case Request.PlacesBeyond(var keys) -> warehouse.placesBeyond(keys);
+            case Request.MissingRuns(var runs, var contents) -> missing.compare(runs, contents, warehouse);
+            case Request.ReadFailures _ -> new Failures(warehouse.records()).runIds();
+            case Request.RecordFailure(var runId) -> done(() -> new Failures(warehouse.records()).add(runId));
+            case Request.CheckPlaceOf(var key) -> done(() -> warehouse.checkPlaceOf(key));
+            case Request.CheckWritable _ -> done(warehouse::checkWritable);
+            case Request.MissingFiles(var runId, var files) -> warehouse.missing(runId, files);
+            case Request.Shows(var run) -> warehouse.shows(run);
+            case Request.Find(var key) ->
+                warehouse.find(key).map(found -> new Publication(found.receipt(), found.files()));
+            case Request.Publish(var run) -> done(() -> warehouse.publish(run));
+            case Request.Bar(var run) -> warehouse.bar(run);
+            case Request.IsBarred(var run) -> warehouse.isBarred(run);
+            case Request.Retire(var run) -> done(() -> warehouse.retire(run));
+            case Request.ShowTrial(var runId, var files) ->
+                TrialOutput.of(address, runId).show(files);
+            case Request.Errand<?> errand -> errand.work().get();
+        };
+    }
+
+    static Done done(Runnable call) {
+        call.run();
+        return Done.DONE;
+    }
+}

@@ -1,0 +1,172 @@
+package reckon.coordinator.compare;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import reckon.api.ApiJson;
+import reckon.api.Caller;
+import reckon.api.Differences;
+import reckon.api.PipelineRequest;
+import reckon.api.Request;
+import reckon.api.Route;
+import reckon.coordinator.Leadership;
+import reckon.coordinator.RunRecords;
+import reckon.coordinator.Services;
+import reckon.coordinator.admission.Submission;
+import reckon.input.Database;
+import reckon.input.catalog.PublishedColumns;
+import reckon.input.store.Scratch;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
+import reckon.net.Sha256;
+import reckon.plan.Comparisons;
+import reckon.plan.Lists;
+import reckon.plan.Priority;
+import reckon.plan.ReckonException;
+import reckon.plan.TokenRole;
+import reckon.plan.Trials;
+import reckon.plan.night.RunAccount;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The routes that compare two runs. The workers do that in a trial, whose key follows from the question. So a repeat finds
+ * the answer, under any leader, until it expires.
+ *
+ * @param leadership throws unless this coordinator leads
+ */
+public record DifferencesApi(Services services, Supplier<Leadership> leadership) {
+    private static final int KEY_DIGITS = 8;
+    private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+
+    private record Listing(List<Differences> comparisons) {}
+
+    public List<Route> routes() {
+        return List.of(
+                Route.post("/v1/runs/*/differences", this::compare).openTo(TokenRole.SUBMITTER),
+                Route.slowGet(
+                        "/v1/runs/*/differences",
+                        request -> find(request.argument()).map(this::list)));
+    }
+
+    private Optional<Run> find(String key) {
+        leadership.get().publisher().requireInStep();
+        return services.majority().readFresh(view -> view.run(key));
+    }
+
+    private Listing list(Run run) {
+        try (Database database = new Database(List.of(Scratch.FOLDER))) {
+            return new Listing(services.majority().read(LedgerView::trials).reversed().stream()
+                    .filter(trial ->
+                            trial.state() == Run.State.TRIED && trial.key().startsWith(Comparisons.KEY_PREFIX))
+                    .filter(trial -> trial.key().contains(markOf(run.id())))
+                    .map(trial -> Summary.read(trial, services, database))
+                    .filter(found -> List.of(found.before(), found.after()).contains(run.key()))
+                    .toList());
+        }
+    }
+
+    private static String markOf(String text) {
+        return Sha256.of(text).substring(0, KEY_DIGITS);
+    }
+
+    private Optional<Differences> compare(Request request) {
+        Differences.Wish wish = request.body().isBlank()
+                ? new Differences.Wish(null, List.of(), null)
+                : request.bodyAs(Differences.Wish.class);
+        return find(request.argument()).map(after -> {
+            ComparedRuns.requireTables(after);
+            String other = Optional.ofNullable(wish.before())
+                    .or(() -> Optional.ofNullable(after.profile().replaces()))
+                    .orElseThrow(() ->
+                            mistake("'" + after.key() + "' replaces no run, so name the one to compare it with."));
+            Run before = find(other).orElseThrow(() -> mistake("There is no run with key '" + other + "'."));
+            String sql = pipelineFor(before, after, wish.ignore());
+            String key =
+                    Comparisons.KEY_PREFIX + String.join("-", markOf(before.id()), markOf(after.id()), markOf(sql));
+            ObjectNode fields = ApiJson.MAPPER
+                    .createObjectNode()
+                    .put("file", "the differences of " + after.key() + " from " + before.key())
+                    .put("sql", sql)
+                    .put("input", "/")
+                    .put("dry_run", true)
+                    .put(
+                            "priority",
+                            Priority.parse(Objects.requireNonNullElse(wish.priority(), "normal"))
+                                    .text());
+            Run comparison = tried(key, ApiJson.MAPPER.convertValue(fields, PipelineRequest.class), request.caller());
+            try (Database database = new Database(List.of(Scratch.FOLDER))) {
+                return Summary.read(comparison, services, database);
+            }
+        });
+    }
+
+    private String pipelineFor(Run before, Run after, List<String> ignored) {
+        Optional<SortedMap<String, List<String>>> drawnBefore = drawnBy(before);
+        Optional<SortedMap<String, List<String>>> drawnAfter = drawnBy(after);
+        SortedMap<String, Side> old = tablesOf(before, drawnBefore.orElseGet(TreeMap::new));
+        SortedMap<String, Side> now = tablesOf(after, drawnAfter.orElseGet(TreeMap::new));
+        if (drawnBefore.isEmpty() && drawnAfter.isEmpty() && after.drawsNumbers() && ignored.isEmpty()) {
+            throw mistake(
+                    "The releases of both runs did not record which columns have drawn numbers. Name those with --ignore.");
+        }
+        for (String text : ignored) {
+            if (Lists.join(old.values(), now.values()).stream()
+                    .noneMatch(side -> side.fields().values().stream().anyMatch(field -> side.names(text, field)))) {
+                throw mistake("Neither run has a column " + text + " to ignore.");
+            }
+        }
+        List<TablePair> pairs = Stream.concat(old.keySet().stream(), now.keySet().stream())
+                .distinct()
+                .sorted()
+                .map(table -> TablePair.of(old.get(table), now.get(table), ignored))
+                .toList();
+        String notice = before.isTrial() || after.isTrial() ? Trials.NOTICE : null;
+        return Summary.pipeline(
+                new Summary.Heading(before.key(), after.key(), notice, Lists.map(pairs, TablePair::shape)), pairs);
+    }
+
+    private Optional<SortedMap<String, List<String>>> drawnBy(Run run) {
+        return new RunRecords(services, run).account().map(RunAccount::drawn);
+    }
+
+    private SortedMap<String, Side> tablesOf(Run run, Map<String, List<String>> drawn) {
+        try (PublishedColumns columns = new PublishedColumns(services.warehouseAddress())) {
+            return Side.allOf(run, new ComparedRuns(services).tablesOf(run), drawn, columns);
+        }
+    }
+
+    private Run tried(String key, PipelineRequest pipeline, Caller caller) {
+        Leadership leader = leadership.get();
+        Run admitted = services.majority()
+                .read(view -> view.unfailedRun(key))
+                .filter(Run::isTrial)
+                .orElseGet(() -> leader.admission().admit(pipeline, Submission.ticketOfComparison(key), caller.name()));
+        Supplier<Run> latest = () -> services.majority()
+                .read(view -> view.runEver(admitted.id()))
+                .orElseThrow(services.majority()::notLeader);
+        while (latest.get().state().isUndecided()) {
+            if (leader.publisher().isClosed()) {
+                throw services.majority().notLeader();
+            }
+            var _ = services.changes()
+                    .await(LOOK_AGAIN, () -> !latest.get().state().isUndecided());
+        }
+        Run ended = latest.get();
+        if (ended.state() != Run.State.TRIED) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "The runs could not be compared: " + ended.result().error());
+        }
+        return ended;
+    }
+
+    private static ReckonException mistake(String message) {
+        return new ReckonException(ReckonException.Kind.USAGE, message);
+    }
+}

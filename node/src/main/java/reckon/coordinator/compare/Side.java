@@ -1,0 +1,56 @@
+package reckon.coordinator.compare;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.input.catalog.PublishedColumns;
+import reckon.input.catalog.PublishedFile;
+import reckon.ledger.Run;
+import reckon.plan.Comparisons;
+import reckon.plan.Type;
+import reckon.sql.Types;
+
+/**
+ * One table of one of the runs that are compared. Like SQL, its maps ignore the case of names.
+ *
+ * @param path under {@code published/}
+ */
+record Side(String name, String path, long rows, SequencedMap<String, Field> fields) {
+    record Field(String name, Type type, boolean isDrawn) {}
+
+    /** @param drawn as in {@link reckon.plan.night.RunAccount} */
+    static SortedMap<String, Side> allOf(
+            Run run, List<List<PublishedFile>> tables, Map<String, List<String>> drawn, PublishedColumns columns) {
+        SortedMap<String, Side> sides = new TreeMap<>();
+        for (List<PublishedFile> files : tables) {
+            String table = files.getFirst().written().table();
+            Type row = columns.of(files.getFirst());
+            SequencedMap<String, Field> fields = new LinkedHashMap<>();
+            for (String name : Types.fieldNames(row)) {
+                fields.put(
+                        keyOf(name),
+                        new Field(
+                                name,
+                                row.children().get(fields.size()),
+                                drawn.getOrDefault(table, List.of()).contains(name)));
+            }
+            long rows = files.stream().mapToLong(file -> file.written().rows()).sum();
+            sides.put(
+                    keyOf(table), new Side(table, new Comparisons.Table(run.id(), sides.size()).path(), rows, fields));
+        }
+        return sides;
+    }
+
+    static String keyOf(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    /** @param text a column, with or without its table and a dot */
+    boolean names(String text, Field field) {
+        return text.equalsIgnoreCase(field.name) || text.equalsIgnoreCase(name + "." + field.name);
+    }
+}

@@ -1,0 +1,2 @@
+/** Finds the rows in which two runs differ. */
+package reckon.coordinator.compare;

@@ -1,0 +1,126 @@
+package reckon.coordinator.running;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.coordinator.admission.AdmittedPlan;
+import reckon.coordinator.planning.ClusterPlanning;
+import reckon.plan.revise.Made;
+import reckon.planner.PlanOptions;
+import reckon.planner.revise.Reviser;
+import reckon.planner.revise.Surprises;
+import reckon.protocol.WorkerInfo;
+
+/**
+ * Looks for a better plan for one execution, which goes on meanwhile. The scheduler's thread calls it, and the planning is
+ * done on another. The two never use the surprises at once.
+ */
+final class Revising {
+    private static final Logger LOG = LoggerFactory.getLogger(Revising.class);
+
+    private static final Duration CENSUS = Duration.ofMillis(250);
+
+    private final String runId;
+    private final AdmittedPlan plan;
+    private final Surprises surprises;
+    private final Reviser reviser;
+    private final List<String> passedOver = new CopyOnWriteArrayList<>();
+    private CompletableFuture<Optional<byte[]>> search = CompletableFuture.completedFuture(Optional.empty());
+
+    private PlanOptions.Cluster cluster;
+    private long nextCensusNanos = System.nanoTime();
+    private @Nullable String shortage;
+    private boolean isOpen = true;
+
+    Revising(String runId, AdmittedPlan plan) {
+        this.runId = runId;
+        this.plan = plan;
+        cluster = plan.revisable().cluster();
+        surprises = new Surprises(plan.stages(), plan.revisable().cluster());
+        reviser = new Reviser(plan.stages(), plan.revisable());
+    }
+
+    /** The execution has failed, and the run will unless there is another plan. */
+    void ranOutOfMemory(String cause) {
+        shortage = cause;
+    }
+
+    Optional<String> shortage() {
+        return Optional.ofNullable(shortage);
+    }
+
+    /** The surprises for which no better plan was found. */
+    List<String> passedOver() {
+        return List.copyOf(passedOver);
+    }
+
+    boolean isOpen() {
+        return isOpen;
+    }
+
+    /** The execution has finished, or has been halted. */
+    void close() {
+        isOpen = false;
+    }
+
+    /** The encoded plan that should follow, once there is one. */
+    Optional<byte[]> found() {
+        return search.getNow(Optional.empty());
+    }
+
+    /**
+     * Starts a search if there is news, and none is under way or has found a plan.
+     *
+     * @param whenDone runs on any thread
+     * @return whether a plan may still come of what is known now
+     */
+    boolean look(Made made, Supplier<List<WorkerInfo>> alive, Runnable whenDone) {
+        if (!search.isDone() || found().isPresent()) {
+            return true;
+        }
+        if (System.nanoTime() - nextCensusNanos >= 0) {
+            nextCensusNanos = System.nanoTime() + CENSUS.toNanos();
+            List<WorkerInfo> now = alive.get();
+            cluster = now.isEmpty() ? cluster : ClusterPlanning.clusterOf(now);
+        }
+        PlanOptions.Cluster workers = cluster;
+        Surprises.News news = surprises.in(made, workers.slots());
+        if (!news.isEmpty()) {
+            search = CompletableFuture.supplyAsync(
+                    () -> search(made, workers, news),
+                    work -> Thread.ofPlatform().name("revising").daemon().start(work));
+            var _ = search.thenRun(whenDone);
+        }
+        return !news.isEmpty();
+    }
+
+    private Optional<byte[]> search(Made made, PlanOptions.Cluster workers, Surprises.News news) {
+        String cause = news.text();
+        long startNanos = System.nanoTime();
+        try {
+            Reviser.Verdict verdict = reviser.revise(made, workers, news);
+            surprises.expect(verdict.recounted());
+            Optional<byte[]> next =
+                    verdict.better().map(better -> plan.revised(better, null).encode());
+            LOG.info(
+                    "Run {}: {}. {} in {} ms",
+                    runId,
+                    cause,
+                    next.isPresent() ? "Found a better plan" : "Found no better plan",
+                    (System.nanoTime() - startNanos) / 1_000_000);
+            if (next.isEmpty()) {
+                passedOver.add(cause);
+            }
+            return next;
+        } catch (RuntimeException | Error e) {
+            LOG.warn("Run {} keeps its plan, since another could not be made", runId, e);
+            return Optional.empty();
+        }
+    }
+}

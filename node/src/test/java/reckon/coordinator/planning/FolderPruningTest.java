@@ -1,0 +1,128 @@
+package reckon.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.input.catalog.Catalog;
+import reckon.input.site.LocalSite;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.Type;
+import reckon.sql.Databases;
+import reckon.sql.Sql;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+
+class FolderPruningTest {
+    private static final String ALL = "1a 1b 2a 2b 3a 3b";
+
+    @TempDir
+    Path input;
+
+    private List<String> earlier = List.of();
+    private boolean countsFiles;
+
+    @BeforeEach
+    void deliver() throws IOException, SQLException {
+        for (String file : ALL.split(" ", -1)) {
+            write("day=2027-01-0" + file.charAt(0) + "/zone=" + file.charAt(1), file, "1 AS id");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            FROM $e WHERE day = getvariable('day')::DATE AND id > 0                    | 2a 2b
+            FROM read_parquet('e') WHERE day > '2027-01-01' AND zone = 'a'             | 2a 3a
+            FROM read_parquet('e/**/*.parquet') WHERE upper(zone) = 'B'                | 1b 2b 3b
+            FROM $e WHERE (day = '2027-01-01' AND id = 1) OR (zone = 'a' AND day(day) = 3) | 1a 1b 3a
+            FROM $e WHERE day = '2027-01-01' UNION ALL FROM $e WHERE day = '2027-01-03' | 1a 1b 3a 3b
+            FROM $e WHERE day = '2027-01-01' OR id = 1                                 | 1a 1b 2a 2b 3a 3b
+            FROM $e WHERE day = '2027-01-01' UNION ALL FROM $e                         | 1a 1b 2a 2b 3a 3b
+            FROM (FROM $e QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1) WHERE day = '2027-01-02' | 1a 1b 2a 2b 3a 3b
+            FROM $e WHERE day(day) < random() * 2                                      | 1a 1b 2a 2b 3a 3b
+            FROM $e WHERE zone::INT = 1                                                | 1a 1b 2a 2b 3a 3b
+            FROM $e WHERE day = '2020-01-01'                                           | 1a 1b 2a 2b 3a 3b
+            FROM read_parquet('e', union_by_name = true) WHERE day = '2027-01-01'      | 1a 1b 2a 2b 3a 3b
+            """)
+    void onlyFoldersWithoutAWantedRowAreLeftOut(String query, String files) {
+        assertThat(namesIn(pinned(query))).isEqualTo(files);
+    }
+
+    @Test
+    void aFolderThatIsLeftOutIsNotOpened() throws IOException {
+        Files.writeString(input.resolve("e/day=2027-01-01/zone=a/1a.parquet"), "damaged");
+        assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02'"))).isEqualTo("2a 2b");
+        assertThatThrownBy(() -> pinned("FROM $e WHERE day <= '2027-01-02'")).hasMessageContaining("1a.parquet");
+    }
+
+    @Test
+    void theColumnsAreThoseOfTheFilesThatAreRead() throws IOException, SQLException {
+        write("day=2027-01-04/zone=a", "4a", "1::TINYINT AS id, 2 AS added");
+        Source source = pinned("FROM $e WHERE day = '2027-01-02'");
+        assertThat(namesIn(source)).isEqualTo("2a 2b");
+        assertThat(Lists.map(source.fields(), Source.Field::name)).containsExactly("id", "day", "zone");
+        assertThat(source.fields().getFirst().type()).isEqualTo(Type.INTEGER);
+        assertThat(namesIn(pinned("SELECT added FROM $e WHERE day = '2027-01-02'")))
+                .isEqualTo(ALL + " 4a");
+    }
+
+    @Test
+    void aKeyKeepsTheTypeThatAllFoldersGiveIt() throws IOException, SQLException {
+        write("day=0/zone=a", "0a", "1 AS id");
+        assertThat(pinned("FROM $e WHERE day = '2027-01-02'").fields().get(1).type())
+                .isEqualTo(Type.VARCHAR);
+    }
+
+    @Test
+    void aNullKeyStays() throws IOException, SQLException {
+        write("day=2027-01-02/zone=NULL", "2n", "1 AS id");
+        assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02' AND zone IS NULL")))
+                .isEqualTo("2n");
+    }
+
+    @Test
+    void aRepeatAndARunThatCountsFilesSeeWhatTheyExpect() {
+        earlier = List.of("e/day=2027-01-01/zone=b/1b.parquet", "other.parquet");
+        assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02' AND zone = 'a'")))
+                .isEqualTo("1b 2a");
+        countsFiles = true;
+        assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02'"))).isEqualTo(ALL);
+    }
+
+    private void write(String folder, String name, String columns) throws IOException, SQLException {
+        Path file = Files.createDirectories(input.resolve("e").resolve(folder)).resolve(name + ".parquet");
+        try (Connection database = Databases.open(Databases.Settings.reading(List.of(input)))) {
+            Databases.execute(database, "COPY (SELECT " + columns + ") TO " + Sql.literal(file.toString()));
+        }
+    }
+
+    private Source pinned(String query) {
+        String sql = "CREATE TABLE t AS " + query.replace("$e", "read_parquet('e/day=*/*/*.parquet')");
+        BindSettings settings = new BindSettings(Map.of("day", "2027-01-02"), Instant.now(), "UTC");
+        try (LocalSite site = new LocalSite();
+                Catalog catalog = Catalog.shared(site, input.toString(), "")) {
+            catalog.recall(() -> earlier);
+            return new FolderPruning(catalog, sql, "UTC", countsFiles)
+                    .bind((foresee, sources) -> Binder.bind("p", sql, settings, foresee, sources), catalog::pin)
+                    .sources()
+                    .getFirst();
+        }
+    }
+
+    private static String namesIn(Source source) {
+        return String.join(" ", Lists.map(source.files(), file -> file.path().replaceAll(".*/|\\.parquet", "")));
+    }
+}

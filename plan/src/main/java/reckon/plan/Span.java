@@ -1,0 +1,55 @@
+package reckon.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The ends between which all values of a column lie, but for NULL. It is a stored format.
+ *
+ * @param text whether the ends are texts, in the order of their bytes. Otherwise they are the numbers that Parquet stores:
+ *     integers, unscaled decimals, days or microseconds.
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+@JsonPropertyOrder({"column", "text", "least", "greatest"})
+public record Span(String column, boolean text, String least, String greatest) {
+    private static final Comparator<String> TEXTS =
+            Comparator.comparing(end -> end.getBytes(UTF_8), Arrays::compareUnsigned);
+    private static final Comparator<String> NUMBERS = Comparator.comparingLong(Long::parseLong);
+
+    /** Of spans of one column. */
+    public static final Comparator<Span> BY_GREATEST =
+            (one, other) -> (one.text ? TEXTS : NUMBERS).compare(one.greatest, other.greatest);
+
+    /** For each column that has a span in every one of the parts. */
+    public static List<Span> ofAll(List<List<Span>> parts) {
+        return parts.stream()
+                .reduce((some, others) -> some.stream()
+                        .flatMap(span -> of(span.column, others).map(span::with).stream())
+                        .toList())
+                .orElse(List.of());
+    }
+
+    public static Optional<Span> of(String column, List<Span> spans) {
+        for (Span span : spans) {
+            if (span.column.equalsIgnoreCase(column)) {
+                return Optional.of(span);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Span with(Span other) {
+        Comparator<String> order = text ? TEXTS : NUMBERS;
+        return new Span(
+                column,
+                text,
+                order.compare(least, other.least) <= 0 ? least : other.least,
+                order.compare(greatest, other.greatest) >= 0 ? greatest : other.greatest);
+    }
+}

@@ -1,0 +1,50 @@
+package reckon.planner.revise;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.Pipeline.Role;
+import reckon.plan.Pipeline.Step;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.planner.Planner;
+
+/** Plans a pipeline's first checks and what they read, without its tables, its indexes and its other statements. */
+public final class ChecksAlone {
+    private ChecksAlone() {}
+
+    /** @param sources those of the run's first plan */
+    public static Revisable.Plan plan(Revisable run, List<Source> sources, int checks) {
+        Basis basis = Basis.unpack(run.basis(), sources);
+        Basis.Premises premises = basis.placing();
+        return new Revisable.Plan(
+                Planner.plan(
+                        only(basis.pipeline(), checks),
+                        basis.knowing(premises.counts()),
+                        premises.options().allowingGaps()),
+                new Revisable(run.basis(), true, run.checks(), run.cluster(), run.revisions()));
+    }
+
+    /** In the order of the file. */
+    static List<String> findingsOf(Pipeline pipeline) {
+        List<String> names = Lists.map(pipeline.steps(), Step::name);
+        return IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> Pipeline.FINDINGS + number)
+                .takeWhile(names::contains)
+                .toList();
+    }
+
+    private static Pipeline only(Pipeline whole, int checks) {
+        List<String> findings = findingsOf(whole);
+        List<String> later = findings.subList(checks, findings.size());
+        List<Step> steps = new ArrayList<>();
+        for (Step step : whole.steps().subList(0, whole.steps().size() - 1)) {
+            Rel body = later.contains(step.name()) ? new Rel.Values(step.body().columns(), List.of()) : step.body();
+            steps.add(new Step(step.name(), Role.VIEW, body, step.line()));
+        }
+        steps.add(whole.steps().getLast());
+        return new Pipeline(whole.sources(), steps, whole.nextColumnId(), List.of(), whole.claimed());
+    }
+}

@@ -1,0 +1,62 @@
+package reckon.planner.revise;
+
+import java.util.List;
+import reckon.plan.Lists;
+import reckon.plan.OrderSensitivity;
+import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
+import reckon.plan.Rel;
+import reckon.plan.revise.Revision;
+import reckon.planner.Counts;
+import reckon.planner.PlanOptions;
+import reckon.planner.Planned;
+import reckon.planner.Planner;
+import reckon.planner.Rule;
+import reckon.planner.Statistics;
+
+/**
+ * What is kept beside a plan, so that any leader can revise it.
+ *
+ * @param basis empty if no other plan will be needed
+ * @param isFixed whether the plan is to stay as it is
+ * @param checks how many the pipeline has
+ * @param cluster the one that it was made for
+ * @param revisions those that led to it, oldest first
+ */
+public record Revisable(
+        byte[] basis, boolean isFixed, int checks, PlanOptions.Cluster cluster, List<Revision> revisions) {
+    /** Each costs a round and some work, so counts that contradict each other must not keep a run from ending. */
+    private static final int MOST_REVISIONS = 8;
+
+    public record Plan(Planned planned, Revisable revisable) {}
+
+    /** A run's first plan. */
+    public static Plan plan(Pipeline pipeline, Statistics sample, PlanOptions options) {
+        return PlanningThread.call(() -> {
+            var premises = new Basis.Premises(options, Counts.NONE);
+            var basis = new Basis(pipeline, Answers.none(), sample.error(), premises, premises);
+            Planned planned =
+                    Planner.plan(pipeline, basis.answers().asking(sample, Counts.NONE, basis.error()), options);
+            boolean isFixed = !options.enabled(Rule.REVISE_PLANS) || roundsByItsPlan(pipeline);
+            int checks = ChecksAlone.findingsOf(pipeline).size();
+            byte[] packed = isFixed && checks == 0 ? new byte[0] : basis.pack();
+            return new Plan(planned, new Revisable(packed, isFixed, checks, options.cluster(), List.of()));
+        });
+    }
+
+    /** When a revision comes is a matter of timing, which must not reach even the last bits of a result. */
+    private static boolean roundsByItsPlan(Pipeline pipeline) {
+        return pipeline.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .anyMatch(operator -> operator instanceof Rel.Window window
+                        && window.calls().stream().anyMatch(OrderSensitivity::mayFollowThePlan));
+    }
+
+    public boolean mayChange() {
+        return !isFixed && revisions.size() < MOST_REVISIONS;
+    }
+
+    Revisable after(Revision revision, Basis next, PlanOptions.Cluster newCluster) {
+        return new Revisable(next.pack(), isFixed, checks, newCluster, Lists.join(revisions, List.of(revision)));
+    }
+}

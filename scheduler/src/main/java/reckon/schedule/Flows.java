@@ -1,0 +1,59 @@
+package reckon.schedule;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import reckon.plan.Lists;
+import reckon.plan.revise.Made;
+import reckon.protocol.Result;
+
+/** The rows that the accepted attempts have sent on each edge. */
+final class Flows {
+    private record Partition(int edge, int partition) {}
+
+    private final long[] rows;
+    private final long[] heaviestRows;
+    private final Map<Partition, Long> peaks = new HashMap<>();
+
+    Flows(int edges) {
+        rows = new long[edges];
+        heaviestRows = new long[edges];
+    }
+
+    void add(Result result) {
+        result.report().sent().forEach(sent -> rows[sent.edge()] += sent.rows());
+        for (Result.Peak peak : result.peaks()) {
+            long sum = peaks.merge(new Partition(peak.edge(), peak.partition()), peak.rows(), Long::sum);
+            heaviestRows[peak.edge()] = Math.max(heaviestRows[peak.edge()], sum);
+        }
+    }
+
+    /** For a choice that is drawn again. */
+    void remove(Result result) {
+        result.report().sent().forEach(sent -> rows[sent.edge()] -= sent.rows());
+        for (Result.Peak peak : result.peaks()) {
+            peaks.merge(new Partition(peak.edge(), peak.partition()), -peak.rows(), Long::sum);
+            heaviestRows[peak.edge()] = 0;
+        }
+    }
+
+    Made made(Run run, IntPredicate isReleased) {
+        return new Made(
+                Lists.map(run.stages, stage -> stage.finished),
+                Lists.map(
+                        run.stages,
+                        stage -> stage.tasks.stream().limit(Made.FIRST_TASKS).allMatch(task -> task.result != null)),
+                Lists.map(run.stages, stage -> stage.spilledBytes),
+                IntStream.range(0, rows.length)
+                        .mapToObj(edge -> new Made.Flow(
+                                rows[edge],
+                                run.edgeBytes[edge],
+                                heaviestRows[edge],
+                                !isReleased.test(edge) && !run.edge(edge).forgets()))
+                        .toList(),
+                run.shortOfMemory == null ? null : run.shortOfMemory.id,
+                Lists.map(
+                        Lists.filter(run.stages, stage -> stage.multiplies && !stage.isComplete()), stage -> stage.id));
+    }
+}

@@ -1,0 +1,91 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.ledger.Terms;
+import reckon.plan.Priority;
+import reckon.plan.StagePlan;
+import reckon.plan.Trials;
+
+class PrioritiesTest {
+    private static final Terms HIGH = Terms.of(Priority.HIGH);
+
+    @ParameterizedTest
+    @CsvSource({"4, 1, false", "4, 60, false", "4, 60, true", "40, 5, false", "40, 5, true"})
+    void aHighRunTakesItsOwnTimeBesideAHeavyOne(int machines, double heavyTaskSeconds, boolean sameSeries) {
+        StagePlan night = twoStages(8 * machines, 0.3);
+        Simulation calm = cluster(machines, 2);
+        Submission alone = calm.submit(night, true);
+        calm.finish(100);
+
+        Simulation busy = cluster(machines, 2);
+        Submission heavy =
+                busy.submit(twoStages((int) (120 * machines / heavyTaskSeconds), heavyTaskSeconds), sameSeries);
+        busy.events.runUntil(() -> false, 10);
+        Submission tonight = busy.submit(night, true, TaskModel.SERIES, HIGH);
+        assertThat(busy.finish(1000)).isTrue();
+        assertThat(heavy.isPublished()).isTrue();
+        assertThat(tonight.seconds).isBetween(0.0, 1.15 * alone.seconds);
+    }
+
+    @Test
+    void aSmallHighRunLeavesTheOtherWorkersAlone() {
+        Simulation busy = cluster(40, 2);
+        Submission heavy = busy.submit(twoStages(80, 30), false);
+        busy.events.runUntil(() -> false, 10);
+        busy.submit(twoStages(1, 0.5), true, TaskModel.SERIES, HIGH);
+        assertThat(busy.finish(1000)).isTrue();
+        assertThat(heavy.timeline.stream().filter(attempt -> attempt.note().contains("gave way")))
+                .hasSizeBetween(1, 8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 0.5, false", "4, 2, 0.5, false", "4, 2, 20, false", "4, 2, 0.5, true"})
+    void noRunStarvesAmongHighRunsThatNeverStop(int machines, int slots, double lowTaskSeconds, boolean sameSeries) {
+        Simulation simulation = cluster(machines, slots);
+        Submission low =
+                simulation.submit(twoStages(8, lowTaskSeconds), sameSeries, TaskModel.SERIES, Terms.of(Priority.LOW));
+        List<Submission> high = new ArrayList<>();
+        while (!low.isPublished()) {
+            // Half a minute, and then for each task eight times its own time and a wait for a slot or two.
+            assertThat(simulation.events.seconds()).isLessThan(35 + 16 * (8 * lowTaskSeconds + 2));
+            if (high.stream().filter(run -> !run.isPublished()).count() < 3) {
+                high.add(simulation.submit(twoStages(4 * machines * slots, 0.5), sameSeries, TaskModel.SERIES, HIGH));
+            }
+            simulation.events.runUntil(() -> false, 0.1);
+        }
+        assertThat(high.stream().filter(Submission::isPublished)).hasSizeGreaterThanOrEqualTo(Terms.MOST_YIELDS);
+    }
+
+    @Test
+    void trialsExpireWithTheirFilesWhenTheyAreTooManyOrTooOld() {
+        Simulation simulation = cluster(1, 1);
+        for (int trial = 0; trial < Trials.MOST_KEPT + 3; trial++) {
+            simulation.submit(twoStages(1, 0.01), true, TaskModel.SERIES, Terms.NORMAL.asTrialAt(0, null));
+        }
+        assertThat(simulation.finish(100)).isTrue();
+        simulation.events.runUntil(() -> false, 5);
+        assertThat(simulation.store.staging).hasSize(Trials.MOST_KEPT);
+        assertThat(simulation.consensus.view().series()).isEmpty();
+
+        simulation.clockAheadMillis = Trials.KEPT_FOR.toMillis();
+        simulation.events.runUntil(() -> false, 5);
+        assertThat(simulation.store.staging).isEmpty();
+        assertThat(simulation.consensus.view().runs()).isEmpty();
+    }
+
+    private static Simulation cluster(int machines, int slots) {
+        return new Simulation(ClusterModel.of(machines, 1, slots), 1);
+    }
+
+    private static StagePlan twoStages(int tasks, double seconds) {
+        var plan = new PlanBuilder();
+        plan.stage(tasks, seconds, plan.hash(plan.stage(tasks, seconds), tasks, 1_000_000));
+        return plan.build();
+    }
+}

@@ -1,0 +1,121 @@
+package reckon.input.catalog;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import reckon.input.Parallel;
+import reckon.input.site.InputSite;
+import reckon.input.store.Glob;
+import reckon.input.store.Store.Level;
+import reckon.plan.Lists;
+import reckon.plan.SourceSpec;
+
+/** The folders named {@code key=value} of one source, which are looked into one level at a time. */
+public final class KeyFolders {
+    private static final int AT_ONCE = 16;
+
+    /** Beyond this many, listing all that they hold is as quick as another level. */
+    private static final int MOST_LOOKED_INTO = 256;
+
+    private static final int MOST_LEVELS = 8;
+
+    private final InputSite site;
+    private final String root;
+    private final SourceSpec spec;
+    private final Glob glob;
+    private final Map<String, Level> levels = new ConcurrentHashMap<>();
+
+    /** @param spec one that {@link #mayHave} such folders */
+    KeyFolders(InputSite site, String root, SourceSpec spec) {
+        this.site = site;
+        this.root = root;
+        this.spec = spec;
+        this.glob = Glob.allOf(spec).getFirst();
+    }
+
+    /** Not if the files that no row is wanted of would still decide its columns, their types or the rejected rows. */
+    public static boolean mayHave(SourceSpec spec) {
+        Set<String> options = spec.options().keySet();
+        return !spec.published()
+                && !spec.isTable()
+                && !spec.listsRejects()
+                && spec.globs().size() == 1
+                && !options.contains("union_by_name")
+                && !options.contains("store_rejects")
+                && (spec.format() == SourceSpec.Format.PARQUET || options.contains("columns"))
+                && Glob.allOf(spec).getFirst().reachesFolders();
+    }
+
+    /** A file of the last folder, which most likely has the newest columns. Empty if the source has no such folders. */
+    public Optional<String> lastFile() {
+        Level level = levelOf(glob.prefix());
+        for (int depth = 0; !level.folders().isEmpty() && depth < MOST_LEVELS; depth++) {
+            level = levelOf(level.folders().getLast());
+            if (level.file() != null) {
+                return Optional.of(level.file());
+            }
+        }
+        return Optional.empty();
+    }
+
+    public boolean matches(String path) {
+        return glob.matches(path);
+    }
+
+    /**
+     * The folders that are left once some have been ruled out. Empty if none has.
+     *
+     * @param keys those that the choice looks at
+     * @param choice is given the folders of one level, and returns those that may hold a wanted row
+     * @param needed files whose folders stay whatever it says
+     */
+    public Optional<List<String>> narrowed(
+            Set<String> keys, UnaryOperator<List<String>> choice, Collection<String> needed) {
+        Set<String> staying = new HashSet<>();
+        for (String file : needed) {
+            for (int slash = file.indexOf('/'); slash > 0; slash = file.indexOf('/', slash + 1)) {
+                staying.add(file.substring(0, slash));
+            }
+        }
+        List<String> kept = new ArrayList<>();
+        boolean isNarrower = false;
+        List<String> open = List.of(glob.prefix());
+        while (!open.isEmpty() && open.size() <= MOST_LOOKED_INTO) {
+            var _ = Parallel.map(open, AT_ONCE, this::levelOf);
+            List<String> inner = new ArrayList<>();
+            for (String folder : open) {
+                List<String> own = levelOf(folder).folders();
+                inner.addAll(own);
+                kept.addAll(own.isEmpty() ? List.of(folder) : List.of());
+            }
+            Set<String> chosen = Set.copyOf(choice.apply(inner));
+            List<String> left = Lists.filter(inner, folder -> chosen.contains(folder) || staying.contains(folder));
+            isNarrower |= left.size() < inner.size();
+            kept.addAll(Lists.filter(left, folder -> keysOf(folder).keySet().containsAll(keys)));
+            open = Lists.filter(left, folder -> !keysOf(folder).keySet().containsAll(keys));
+        }
+        kept.addAll(open);
+        return isNarrower ? Optional.of(kept.stream().sorted().toList()) : Optional.empty();
+    }
+
+    /** The keys of all that a folder holds. */
+    public static SortedMap<String, String> keysOf(String folder) {
+        return HivePartitions.keysOf(folder + "/file");
+    }
+
+    private Level levelOf(String folder) {
+        Level known = levels.get(folder);
+        if (known == null) {
+            levels.put(folder, site.levelOf(root, spec, folder));
+        }
+        return Objects.requireNonNull(levels.get(folder));
+    }
+}

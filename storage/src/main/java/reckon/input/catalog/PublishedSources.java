@@ -1,0 +1,92 @@
+package reckon.input.catalog;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.input.Database;
+import reckon.input.pin.Pins;
+import reckon.input.site.InputSite;
+import reckon.input.site.InputSite.Survey;
+import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.site.OutlinedFiles;
+import reckon.input.store.Store;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+
+/**
+ * Pins the sources that read earlier runs. Their manifests say all that planning needs, and scans check the files. Only
+ * those of release 0.9.0 and earlier are surveyed.
+ *
+ * @param database may read the scratch folder
+ */
+record PublishedSources(String warehouse, InputSite site, Database database) {
+    /** @param examples as in {@link AgreedFile#examples} */
+    record Pinned(Source source, List<AgreedFile> examples) {}
+
+    /** Its columns, which the newest table with each list of columns tells. */
+    Source outline(SourceSpec spec, EarlierRuns runs) {
+        List<PublishedFile> files = runs.examplesOf(spec);
+        ReadOptions options = new ReadOptions(spec, database);
+        return files.isEmpty()
+                ? new Source(
+                        spec,
+                        SharedFields.declared(spec, options),
+                        List.of(),
+                        Pins.dialectOf(List.of(), options, false))
+                : pin(spec, files).source();
+    }
+
+    /** With the outline's columns, and the files of the runs that may have a passing row. */
+    Pinned narrowed(Source outline, EarlierRuns runs, Expr filter) {
+        SourceSpec spec = outline.spec();
+        List<PublishedFile> files = runs.filesOf(spec, new SpanFilter(filter));
+        Pinned found = files.isEmpty()
+                ? new Pinned(new Source(spec, List.of(), List.of(), outline.dialect()), List.of())
+                : pin(spec, files);
+        Source some = found.source();
+        List<Source.Field> fields = Lists.map(
+                outline.fields(),
+                field -> new Source.Field(field.name(), field.type(), some.storedBytes(field.name())));
+        return new Pinned(new Source(spec, fields, some.files(), some.dialect()), found.examples());
+    }
+
+    /** @param some at least one */
+    Pinned pin(SourceSpec spec, List<PublishedFile> some) {
+        ReadOptions options = new ReadOptions(spec, database);
+        List<PublishedFile> named = some.stream()
+                .distinct()
+                .sorted(Comparator.comparing(PublishedFile::path))
+                .toList();
+        List<Survey> surveys = surveysOf(spec, named, options);
+        List<AgreedFile> found = AgreedFile.of(surveys, List.of());
+        AgreedFile.requireReadable(found, surveys, List.of(), _ -> true);
+        List<AgreedFile> files = PublishedFile.among(found, named);
+        List<AgreedFile> keyed = HivePartitions.deciding(files);
+        List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);
+        SortedMap<String, String> dialect = new TreeMap<>(Pins.dialectOf(files, options, !partitions.isEmpty()));
+        Pins.keepChecksums(named, dialect);
+        return new Pinned(
+                new Source(
+                        spec,
+                        SharedFields.of(spec.format(), files, surveys, partitions, options),
+                        Lists.map(files, AgreedFile::file),
+                        dialect),
+                Lists.filter(AgreedFile.examples(files), AgreedFile::hasRows));
+    }
+
+    private List<Survey> surveysOf(SourceSpec spec, List<PublishedFile> files, ReadOptions options) {
+        List<Survey> surveys = new ArrayList<>();
+        for (List<PublishedFile> alike :
+                Lists.grouped(files, file -> file.written().outline() == null)) {
+            surveys.add(
+                    alike.getFirst().written().outline() == null
+                            ? site.survey(new SurveyRequest(warehouse, spec, alike))
+                            : OutlinedFiles.survey(Store.at(warehouse, true), alike, options, database));
+        }
+        return surveys;
+    }
+}

@@ -1,0 +1,146 @@
+package reckon.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import reckon.plan.ReckonException;
+import reckon.s3.MockStore.Answer;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+
+class QuickReadsTest {
+    private static final S3Address OBJECT = new S3Address("bucket", "key");
+    private static final Answer BYTES = new Answer(206, "234", "ETag", "\"1\"");
+
+    @Test
+    void signsAsTheSdkDoesAcrossDaysAndKeys() {
+        ReadSigner signer = new ReadSigner("eu-west-1");
+        SdkHttpRequest request = SdkHttpRequest.builder()
+                .method(SdkHttpMethod.GET)
+                .uri(URI.create("https://store.invalid/a%20b/c%3D1"))
+                .putHeader("Range", "bytes=2-4")
+                .build();
+        for (AwsCredentials keys :
+                List.of(AwsBasicCredentials.create("a", "b"), AwsSessionCredentials.create("c", "d", "e"))) {
+            for (String time : List.of("2027-01-04T23:59:59Z", "2027-01-05T00:00:00Z")) {
+                Instant now = Instant.parse(time);
+                SdkHttpRequest theirs = AwsV4HttpSigner.create()
+                        .sign(it -> it.identity(keys)
+                                .request(request)
+                                .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                                .putProperty(AwsV4HttpSigner.REGION_NAME, "eu-west-1")
+                                .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                                .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                                .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, Clock.fixed(now, ZoneOffset.UTC)))
+                        .request();
+                assertThat(signer.sign(
+                                request.encodedPath(), Map.of("host", request.host(), "range", "bytes=2-4"), keys, now))
+                        .containsEntry(
+                                "authorization",
+                                theirs.firstMatchingHeader("Authorization").orElseThrow());
+            }
+        }
+    }
+
+    @Test
+    void aRealStoreServesAnyKeyAtTheFirstTryAndRefusesAnotherVersion() throws IOException {
+        LocalS3 server = LocalS3.shared();
+        S3Address bucket = server.newBucket();
+        S3Store writer = server.store();
+        for (String key : List.of("plain", "a b/c+d%.parquet", "day=1/Kühl~*(1)&?#")) {
+            writer.put(bucket.resolve(key), "0123456".getBytes(UTF_8));
+        }
+        Counting http = new Counting(UrlConnectionHttpClient.create(), new AtomicInteger());
+        S3Settings settings = server.settings(S3Settings.DEFAULT_TIMEOUT, server.endpoint());
+        S3Store store = new S3Store(new Gateways(settings, http), settings.timeout());
+        assertThat(read(store, bucket.resolve("plain"), "")).isEqualTo("234");
+        int bySdk = http.bySdk().get();
+        for (S3Store.Listed object : writer.list(bucket.bucket(), "")) {
+            assertThat(read(store, object.address(), object.version())).isEqualTo("234");
+        }
+        assertThat(http.bySdk()).hasPositiveValue().hasValue(bySdk);
+        assertThatThrownBy(() -> read(store, bucket.resolve("plain"), "\"other\""))
+                .isInstanceOfSatisfying(
+                        ReckonException.class,
+                        e -> assertThat(S3Store.isGone(e)).isTrue());
+    }
+
+    @Test
+    void theSdkTakesOverUntilAReadSucceeds() throws IOException {
+        List<Boolean> bySdk = new CopyOnWriteArrayList<>();
+        try (MockStore mock = new MockStore(exchange -> {
+            if (!exchange.getRequestURI().getPath().endsWith("later")) {
+                return BYTES;
+            }
+            bySdk.add(isBySdk(exchange));
+            return bySdk.size() <= 2 ? Answer.error(503, "SlowDown") : BYTES;
+        })) {
+            S3Store store = new S3Store(mock.settings());
+            assertThat(read(store, OBJECT, "")).isEqualTo("234");
+            assertThat(read(store, OBJECT.resolve("later"), "")).isEqualTo("234");
+            assertThat(read(store, OBJECT.resolve("later"), "")).isEqualTo("234");
+            assertThat(bySdk).containsExactly(false, true, true, false);
+        }
+    }
+
+    @Test
+    void aStoreThatServesOnlyTheSdkIsSoonAskedOnlyByIt() throws IOException {
+        AtomicInteger refused = new AtomicInteger();
+        try (MockStore mock = new MockStore(exchange -> {
+            refused.addAndGet(isBySdk(exchange) ? 0 : 1);
+            return isBySdk(exchange) ? BYTES : Answer.error(403, "AccessDenied");
+        })) {
+            S3Store store = new S3Store(mock.settings());
+            for (int i = 0; i < 70; i++) {
+                assertThat(read(store, OBJECT, "")).isEqualTo("234");
+            }
+            assertThat(refused).hasValueBetween(64, 66);
+        }
+    }
+
+    private static boolean isBySdk(HttpExchange exchange) {
+        return exchange.getRequestHeaders().containsKey("amz-sdk-request");
+    }
+
+    private static String read(S3Store store, S3Address object, String version) {
+        byte[] bytes = new byte[3];
+        try (Download download = store.read(object, version, 2, bytes.length)) {
+            download.copy(0, bytes.length, ByteBuffer.wrap(bytes));
+        }
+        return new String(bytes, UTF_8);
+    }
+
+    private record Counting(SdkHttpClient http, AtomicInteger bySdk) implements SdkHttpClient {
+        @Override
+        public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+            request.httpRequest().firstMatchingHeader("amz-sdk-request").ifPresent(_ -> bySdk.incrementAndGet());
+            return http.prepareRequest(request);
+        }
+
+        @Override
+        public void close() {
+            http.close();
+        }
+    }
+}
