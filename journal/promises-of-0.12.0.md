@@ -118,3 +118,56 @@ Copies of tasks also count as attempts, so the moment can come earlier within th
 - Whether a broadcast's block was really lost with a relay. Tracing showed that trees were mended on an early build, and the rows were right, but a client cannot see by which way they came.
 - On the final code, the grid, storms and recoveries ran only in a folder. They ran on MinIO on 930e1f12.
 - Narrow moments. Only 45 published runs report redone work, a figure that a change of leader lowers. The seeds fix the faults, but not the clients' choices or the timing.
+
+## What 0.10.0 to 0.12.0 promise beyond 0.9.0
+
+After the check above, a model that did not write the code listed these from the manual and the changelog, without testing them.
+
+### Added
+
+| Id | Promise | Stated in |
+|---|---|---|
+| L1 | A trial runs the checks and indexes, counts every series from 0, and uses no key, number, claim or turn. | Team |
+| L2 | A trial's folder, file names and footers say that its numbers are not real. The latest 32 trials are kept for a day. | Team |
+| L3 | `diff` finds every row that differs, leaving out only drawn or ignored columns, and exits with 1 if any does. A changed type is compared as text. | Team, commands |
+| L4 | `show` gives a run's SQL, variables, submitter, release, files, earlier runs, rows and numbers, also after `retire` and `recover`, or says what was not recorded. | Team |
+| L5 | A token does only what its role allows. Only an operator publishes with an override, and a submitter cancels only its own runs. | Team |
+| L6 | A revocation holds from the next request, the name is never used again, and only hashes are kept. A `recover` that adds a run or founds the ledger revokes all named tokens. | Team |
+| L7 | Runs go side by side unless their series can meet, they share an index, or one reads what the other writes. Otherwise the higher goes first, and then the earlier. | Team |
+| L8 | A run that loses its turn starts over with its pinned input and the new history. The oldest waiting run ranks as high once it has been passed five times. | Team |
+| L9 | Lower runs do not fill a higher one's queue. A full queue is a 503, and `run` waits for room. | Team, API |
+| L10 | Any coordinator answers any call. `/healthz` needs no token, and is 200 only if that coordinator votes and knows a leader. | API |
+| L11 | A POST refuses any option in its address but `wait` and `ticket`. A ledger that needs `recover`, or an absent store, gives 503. | API, changelog |
+| L12 | The manual's `settle` function is safe to retry after any error. | API |
+| L13 | `output --verify` checks every byte, and refuses a trial. Workers check each new run and its claims, and again every 30 days, even on a busy cluster. | Ledger, changelog |
+| L14 | A run reports every check that finds rows, also after another error in the data. | Pipelines |
+| L15 | A mount is read only under the nodes' roots, and an unused one is refused. | Input |
+| L16 | Folders, published runs and blocks of claims are skipped only if a filter or join rules them out. | Input, pipelines, billing once |
+| L17 | A late machine's copy of the input is used only if its checksums equal a pinned copy's. A queued run waits for a machine that has its input. | Input, changelog |
+| L18 | Revising a running plan, spare copies and a broadcast that loses a worker never change a result. | Planning, recovery |
+| L19 | An unreachable store and workers that keep dying hold a run. A task that itself ends its workers fails it. | Recovery |
+| L20 | A worker that is lost with the leader does not make all producers run again, unless its witness is lost too. | Recovery |
+| L21 | Groups and partitions that do not fit are sorted on disk, apart from four listed kinds. A window that runs on one worker cannot end its process. | Pipelines, changelog |
+| L22 | Ledgers and warehouses of all earlier releases open. 0.9.0 cannot open them afterwards. | Changelog |
+
+### Weakened
+
+The ids are those of an earlier list, of 0.9.0's promises.
+
+| Id | 0.9.0 promised | Now |
+|---|---|---|
+| B9, I12 | `output` and a repeated key never hand on a damaged file. | They compare only name, size and version. Other damage passes until the next check, up to 30 days later. `output --verify` finds it, and `run` has no such option. |
+| B10, D10 | A run that needs a missing file or damaged claims is refused at admission. | It fails as it scans, and only if it reads that part. |
+| J2, H6 | The leader looks for runs that it does not know before each admission and commit. | With over 64 runs, only the periodic audit or a new leader does. The audit can take ten minutes or more. |
+| F1 to F7, I4 | All files that a path matches are checked, pinned and compared on a repeat, and decide the columns' types. | Folders that a filter rules out are not. A column's type can then differ from DuckDB's over the same path. |
+| E4 | Sums of DOUBLE and variances have one answer. | Over 2 million rows their last bits can differ from 0.9.0's, and a variance over an infinity is NaN where it was an error. |
+| D2 | A doubled or claimed key gives exit 2, and is named. | With a failing check as well, it gives exit 1 and only the check. |
+| E9 | A check that finds a row fails the run at once. | It waits for all other checks. |
+| C8, B12 | Numbering runs, and runs that read each other, go in order of admission. | A higher priority goes first, and can take the turn from a running one. |
+| I7 | A deadline bounds the wait of `run`. | Not while the queue is full. |
+| H1, H13 | A task that keeps losing its worker gets 24 attempts, and a commit waits 90 s to see its CSV files. | The run waits until its deadline, or else for an hour. |
+| I9 | Every request is safe to repeat. | Creating a token cannot be repeated. If its answer is lost, so are the secret and the name. |
+| K1 | Every request gets 401 without the right token, and only then. | `/healthz` needs none, and a deposed leader can answer 401 to a valid one. |
+| J1 | The warehouse's backup suffices to rebuild the ledger. | Named tokens are not rebuilt. |
+| I3 | A repeated key with copied input returns its result. | That needs a worker that can read the files, since the leader no longer does. |
+| E17 | A worker keeps to its `--memory`. | A statement with a window that runs on one worker gets a process outside it. |
