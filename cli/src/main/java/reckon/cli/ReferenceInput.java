@@ -123,6 +123,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             return;
         }
         delivery.requireAsListed(pipeline.sources());
+        delivery.requireAllRead(pipeline.sources());
         List<Source> read = ReadFields.of(pipeline);
         read.forEach(source -> catalog.refuseCopies(source, delivery.isListed(source), files));
         catalog.check(pipeline, read);

@@ -8,6 +8,7 @@ import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -17,7 +18,7 @@ import tools.jackson.databind.util.StdConverter;
 
 /**
  * The API's JSON: names in snake case, and absent values left out. What would have to be guessed is refused: a misspelt
- * or repeated field, a null in a list or map, and a fraction or an empty text for a count or a switch.
+ * or repeated field, a null in a list or map, a count that is no integer, and a switch that is neither true nor false.
  */
 public final class ApiJson {
     public static final ObjectMapper MAPPER = Json.textBuilder()
@@ -27,6 +28,7 @@ public final class ApiJson {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
             .withCoercionConfigDefaults(coercion -> coercion.setAcceptBlankAsEmpty(true)
                     .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))

@@ -63,7 +63,7 @@ class ApiServerTest {
     @Test
     void textArrivesAsItWasTyped() throws IOException {
         String fields =
-                "\"variables\":{\"c\":\"Müller 😀\",\"d\":\"\",\"rate\":1.10},\"expect_files\":\"900\",\"expect\":null";
+                "\"variables\":{\"c\":\"Müller 😀\",\"d\":\"\",\"rate\":1.10},\"expect_files\":900,\"expect\":null";
         Answer answer = call("/runs", submission(fields).getBytes(UTF_8));
         assertThat(answer.body())
                 .contains("{\"c\":\"Müller 😀\",\"d\":\"\",\"rate\":\"1.10\"}", "\"expect_files\":900")

@@ -12,6 +12,7 @@ import reckon.sql.lower.Untranslatable;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.Lexer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads DuckDB's types. JSON is a VARCHAR, a TUPLE is a STRUCT, and the type of a bare NULL is INTEGER. */
 public final class Types {
@@ -23,11 +24,27 @@ public final class Types {
     /** The type that DuckDB prints like this. One that plans cannot hold is a USAGE error. */
     public static Type parse(Connection connection, String text) {
         try {
-            JsonNode plan = new Session(connection).plan("SELECT CAST(NULL AS " + text + ")", 1);
-            return of(plan.path("expressions").path(0));
+            Session session = new Session(connection);
+            if (!aroundTheType(session, text).equals(aroundTheType(session, "INTEGER"))) {
+                throw new Refusal("it is more than a type");
+            }
+            return of(session.plan(nullOf(text), 1).path("expressions").path(0));
         } catch (Refusal | Untranslatable e) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the type " + text + " is not supported", e);
         }
+    }
+
+    private static String nullOf(String type) {
+        return "SELECT CAST(NULL AS " + type + "\n)";
+    }
+
+    /** The text may come from a variable, so it must change nothing else in the query. Parsing binds and runs nothing. */
+    private static JsonNode aroundTheType(Session session, String type) {
+        JsonNode tree = session.syntaxTree(nullOf(type), 1);
+        if (tree.at("/statements/0/node/select_list/0") instanceof ObjectNode cast) {
+            cast.retain("class", "alias", "child");
+        }
+        return tree;
     }
 
     /** The type of a bound expression. */

@@ -6,6 +6,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,7 +122,7 @@ class FoldersTest extends InputFixture {
         input.write("a.csv/" + late, "");
         assertFails(DATA, () -> input.pin("a.csv"), late);
         try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
-            catalog.keepTo("a.csv/north.csv"::equals);
+            catalog.keepTo(Set.of("a.csv/north.csv"));
             assertThat(input.scan(catalog.pin(Input.spec("a.csv")))).containsExactly("1");
         }
     }

@@ -1,6 +1,8 @@
 package reckon.coordinator.admission;
 
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,11 +40,12 @@ public final class PinnedInput {
 
     /** A copy that was not pinned may be stale. It stays a late one, which is compared before it is read. */
     void narrow(Catalog catalog) {
-        catalog.keepTo(files::containsKey);
-        catalog.keepToCopies((machine, path) -> {
-            Source.PinnedFile file = files.get(path);
-            return file == null || file.holders().contains(machine);
-        });
+        catalog.keepTo(files.keySet());
+        Map<String, Set<String>> copies = new HashMap<>();
+        files.forEach((path, file) -> file.holders()
+                .forEach(machine ->
+                        copies.computeIfAbsent(machine, _ -> new HashSet<>()).add(path)));
+        catalog.keepToCopies(copies);
     }
 
     void requireHoldersAmong(Set<String> machines) {

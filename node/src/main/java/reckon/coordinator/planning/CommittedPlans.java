@@ -45,7 +45,7 @@ public record CommittedPlans(Services services, SchedulerHost scheduler) {
                         request,
                         submission.time(),
                         new PublishedView(published, services.warehouse(), run.key(), request.replaces()),
-                        catalog -> catalog.keepTo(sizes::containsKey),
+                        catalog -> catalog.keepTo(sizes.keySet()),
                         scheduler,
                         new Laps(),
                         planning -> new Billing(request, planning));

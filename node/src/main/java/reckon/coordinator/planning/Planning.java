@@ -92,7 +92,11 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
-            requireMountsRead(request, pipeline.sources());
+            // An adoption runs only a part of its pipeline.
+            if (!String.valueOf(request.key()).startsWith(Amendment.Adopted.KEY_PREFIX)) {
+                delivery.requireAllRead(pipeline.sources());
+                requireMountsRead(request, pipeline.sources());
+            }
             List<Source> read = ReadFields.of(pipeline);
             Future<List<Source>> withoutCopies = Parallel.start("copies", () -> {
                 read.forEach(source -> catalog.refuseCopies(source, delivery.isListed(source), input));
@@ -189,7 +193,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         }
     }
 
-    /** With a misspelt name, the run would read what lies under the input instead. An adoption runs only a part of its pipeline. */
+    /** With a misspelt name, the run would read what lies under the input instead. */
     private static void requireMountsRead(PipelineRequest request, List<Source> sources) {
         Mounts mounts = Mounts.of(request.root());
         for (String name : request.mounts().keySet()) {
@@ -199,9 +203,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                             source.spec().globs().stream(),
                             source.files().stream().map(Source.PinnedFile::path)));
             if (Stream.concat(paths, request.expect().stream().map(ExpectedFile::path))
-                            .map(mounts::nameOf)
-                            .noneMatch(name::equals)
-                    && !String.valueOf(request.key()).startsWith(Amendment.Adopted.KEY_PREFIX)) {
+                    .map(mounts::nameOf)
+                    .noneMatch(name::equals)) {
                 throw new ReckonException(
                         ReckonException.Kind.USAGE,
                         "No path of the pipeline begins with %s/, which is mounted. Check its spelling."

@@ -61,7 +61,7 @@ class AdmissionTest {
             Api api = new Api(http, config);
             JsonNode first = api.answer("runs", run("first", ENDLESS, null));
             assertThat(first.path("state").asString("")).as("%s", first).isEqualTo("running");
-            Map<String, String> second = run("second", UNBILLED, null);
+            Map<String, Object> second = run("second", UNBILLED, null);
             assertThat(api.answer("runs", second).path("state").asString("")).isEqualTo("queued");
 
             assertThat(api.answer("runs", run("first", ENDLESS, null)).path("run_id"))
@@ -133,8 +133,8 @@ class AdmissionTest {
     void whatAClientWasToldOutlastsTheLeaderAndTheWarehouse() throws Exception {
         CoordinatorConfig config = initialized();
         Path warehouse = folder.resolve("warehouse");
-        Map<String, String> night = run("night", ENDLESS, null);
-        Map<String, String> billed =
+        Map<String, Object> night = run("night", ENDLESS, null);
+        Map<String, Object> billed =
                 run("billed", numbering("range(3) t(id)").replace("INV", "x".repeat(60_000)), null);
         try (var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
@@ -177,7 +177,7 @@ class AdmissionTest {
             Api api = new Api(http, config);
             api.answer("runs", run("backfill", ENDLESS, null));
             api.answer("runs", run("night-1", numbering("range(3) t(id)"), null));
-            Map<String, String> month = run("month", total.formatted("night-*"), null);
+            Map<String, Object> month = run("month", total.formatted("night-*"), null);
             JsonNode queued = api.answer("runs", month);
             assertThat(queued.path("state").asString("")).as("%s", queued).isEqualTo("queued");
             assertThat(api.answer("runs", month).path("run_id")).isEqualTo(queued.path("run_id"));
@@ -215,8 +215,8 @@ class AdmissionTest {
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
             api.awaitWorkers(2);
-            Map<String, String> request = run("night", "CREATE TABLE t AS FROM read_csv('a.csv')", null);
-            request.putAll(Map.of("input", input.toString(), "input_on_workers", "true", "expect_files", "1"));
+            Map<String, Object> request = run("night", "CREATE TABLE t AS FROM read_csv('a.csv')", null);
+            request.putAll(Map.of("input", input.toString(), "input_on_workers", true, "expect_files", 1));
             assertThat(api.error(request)).contains("On slow: a.csv is damaged");
         }
     }
@@ -225,9 +225,9 @@ class AdmissionTest {
     void anUnchangedRepeatIsNeverCalledABadPipeline() throws Exception {
         Path input = Files.createDirectory(folder.resolve("input"));
         Files.writeString(input.resolve("a.csv"), "id\n1\n");
-        Map<String, String> night = run("night-1", numbering("read_csv('*.csv')"), null);
+        Map<String, Object> night = run("night-1", numbering("read_csv('*.csv')"), null);
         night.put("input", input.toString());
-        Map<String, String> edited = new TreeMap<>(night);
+        Map<String, Object> edited = new TreeMap<>(night);
         edited.put("sql", numbering("read_csv('*.tsv')"));
         String total = "CREATE TABLE total AS SELECT count(*) FROM read_parquet('published/night-*/lines/*.parquet')";
         CoordinatorConfig config = initialized();
@@ -238,7 +238,7 @@ class AdmissionTest {
             api.answer("runs", run("backfill", ENDLESS, null));
             api.answer("runs", night);
             for (int month = 0; month < 4; month++) {
-                Map<String, String> rollUp = run("month-" + month, total, null);
+                Map<String, Object> rollUp = run("month-" + month, total, null);
                 List<FutureTask<Integer>> racing = List.of(
                         new FutureTask<>(() -> api.send("runs?ticket=a", rollUp).statusCode()),
                         new FutureTask<>(() -> api.send("runs?ticket=b", rollUp).statusCode()));
@@ -250,7 +250,7 @@ class AdmissionTest {
                     assertThat(submission.get()).isEqualTo(200);
                 }
             }
-            Map<String, String> onACopy = run("month-0", total, null);
+            Map<String, Object> onACopy = run("month-0", total, null);
             onACopy.put("input", input.toString());
             assertThat(api.send("runs", onACopy).statusCode()).isEqualTo(409);
 
@@ -272,8 +272,8 @@ class AdmissionTest {
     void aNightThatIsPlannedAgainWaitsForAMachineWithItsFiles() throws Exception {
         Path input = Files.createDirectory(folder.resolve("input"));
         Files.setLastModifiedTime(Files.writeString(input.resolve("a.csv"), "id\n7\n"), FileTime.fromMillis(0));
-        Map<String, String> night = run("night", UNBILLED.replace("range(3) t(id)", "read_csv('*.csv')"), null);
-        night.putAll(Map.of("input", input.toString(), "input_on_workers", "true", "expect_files", "1"));
+        Map<String, Object> night = run("night", UNBILLED.replace("range(3) t(id)", "read_csv('*.csv')"), null);
+        night.putAll(Map.of("input", input.toString(), "input_on_workers", true, "expect_files", 1));
         WorkerNode.Handler withFiles = new SiteService(InputRoots.anywhere())::handle;
         WorkerNode.Handler withoutFiles = (transport, from, message) -> {
             if (message instanceof SiteMessage.AskSurvey ask) {
@@ -316,7 +316,7 @@ class AdmissionTest {
         Path input = Files.createDirectory(folder.resolve("in"));
         Path file = Files.writeString(input.resolve("a.csv"), "id\n2\n3\n4\n");
         Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-        Map<String, String> monday =
+        Map<String, Object> monday =
                 run("monday", UNBILLED.replace("range(3) t(id)", "read_csv('in/*.csv', types = {id: 'BIGINT'})"), null);
         try (var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
@@ -367,9 +367,9 @@ class AdmissionTest {
         return "CREATE TABLE lines AS SELECT id, next_number('INV', row_number() OVER (ORDER BY id)) AS n FROM " + rows;
     }
 
-    private Map<String, String> run(String key, String sql, Instant deadline) {
-        Map<String, String> request =
-                new TreeMap<>(Map.of("key", key, "sql", sql, "input", folder.toString(), "again", "true"));
+    private Map<String, Object> run(String key, String sql, Instant deadline) {
+        Map<String, Object> request =
+                new TreeMap<>(Map.of("key", key, "sql", sql, "input", folder.toString(), "again", true));
         if (deadline != null) {
             request.put("deadline", deadline.toString());
         }
@@ -424,12 +424,12 @@ class AdmissionTest {
             return status;
         }
 
-        String error(Map<String, String> run) throws Exception {
+        String error(Map<String, Object> run) throws Exception {
             return answer("runs", run).path("error").asString("");
         }
 
         /** Asks again while the coordinator does not lead yet. */
-        JsonNode answer(String path, Map<String, String> body) throws Exception {
+        JsonNode answer(String path, Map<String, Object> body) throws Exception {
             long giveUp = System.nanoTime() + PATIENCE.toNanos();
             HttpResponse<String> response = send(path, body);
             while (response.statusCode() == 503 && System.nanoTime() - giveUp < 0) {
@@ -440,7 +440,7 @@ class AdmissionTest {
         }
 
         /** A POST when there is a body, else a GET. */
-        HttpResponse<String> send(String path, Map<String, String> body) throws Exception {
+        HttpResponse<String> send(String path, Map<String, Object> body) throws Exception {
             HttpRequest.Builder request = HttpRequest.newBuilder(
                             URI.create("http://" + config.address() + "/v1/" + path))
                     .header("Authorization", "Bearer " + config.credentials().token())

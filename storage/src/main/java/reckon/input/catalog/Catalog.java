@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Database;
 import reckon.input.Parallel;
 import reckon.input.csv.CsvSource;
@@ -60,8 +60,8 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, Source> outlines = new HashMap<>();
     private final Map<SourceSpec, TableSource> opened = new HashMap<>();
     private Optional<Tables> tables = Optional.empty();
-    private Predicate<String> wanted = _ -> true;
-    private BiPredicate<String, String> mayHold = (_, _) -> true;
+    private final RunListing listing = new RunListing();
+    private @Nullable Set<String> wanted;
     private Supplier<Collection<String>> earlierInput = List::of;
     private Optional<Future<Disputes>> disputes = Optional.empty();
 
@@ -100,14 +100,14 @@ public final class Catalog implements AutoCloseable {
         published = runs;
     }
 
-    /** Leaves out the files of the input whose paths fail the test, as those that came after a run's first plan. */
-    public synchronized void keepTo(Predicate<String> paths) {
-        wanted = paths;
+    /** Takes the listing of a run's first plan. No file that came later is opened or judged. */
+    public synchronized void keepTo(Set<String> paths) {
+        wanted = Set.copyOf(paths);
     }
 
-    /** Leaves out the copies whose machine and path fail the test, as those that a run's first plan did not pin. */
-    public synchronized void keepToCopies(BiPredicate<String, String> test) {
-        mayHold = test;
+    /** @param paths by machine, those of its copies that the first plan has pinned */
+    public synchronized void keepToCopies(Map<String, Set<String>> paths) {
+        machines.keepToCopies(paths);
     }
 
     public synchronized void readTablesWith(Tables reader) {
@@ -138,7 +138,7 @@ public final class Catalog implements AutoCloseable {
         List<SurveyRequest> requests = specs.stream()
                 .filter(spec -> !spec.published() && !spec.listsRejects() && !spec.isTable())
                 .distinct()
-                .map(spec -> new SurveyRequest(input, spec).within(folders.get(spec)))
+                .map(this::requestFor)
                 .toList();
         List<SurveyRequest> ofMachines = Lists.filter(requests, request -> isOnMachines(request.spec()));
         Lists.filter(requests, request -> !isOnMachines(request.spec())).forEach(surveying::begin);
@@ -172,7 +172,11 @@ public final class Catalog implements AutoCloseable {
     }
 
     private synchronized Optional<Future<Survey>> begunOf(SourceSpec spec) {
-        return surveying.begun(new SurveyRequest(input, spec).within(folders.get(spec)));
+        return surveying.begun(requestFor(spec));
+    }
+
+    private SurveyRequest requestFor(SourceSpec spec) {
+        return new SurveyRequest(input, spec).within(folders.get(spec)).keptTo(wanted);
     }
 
     /** Empty if all of its files are to be listed, whatever rows are wanted. */
@@ -314,15 +318,13 @@ public final class Catalog implements AutoCloseable {
 
     private Source admit(SourceSpec spec) {
         ReadOptions options = new ReadOptions(spec, database);
-        SurveyRequest request = new SurveyRequest(input, spec);
-        SortedMap<String, Survey> byMachine = isOnMachines(spec) ? copiesFor(request) : new TreeMap<>();
-        disputes.filter(_ -> isOnMachines(spec)).map(Parallel::await).ifPresent(known -> known.check(input, byMachine));
-        List<String> holders = List.copyOf(byMachine.keySet());
-        List<Survey> surveys = isOnMachines(spec)
-                ? List.copyOf(byMachine.values())
-                : List.of(surveying.ofShared(request.within(folders.get(spec))));
+        SortedMap<String, Survey> bySite = surveyAsListed(requestFor(spec));
+        disputes.filter(_ -> isOnMachines(spec)).map(Parallel::await).ifPresent(known -> known.check(input, bySite));
+        List<String> holders = isOnMachines(spec) ? List.copyOf(bySite.keySet()) : List.of();
+        List<Survey> surveys = List.copyOf(bySite.values());
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
-        AgreedFile.requireReadable(found, surveys, holders, wanted);
+        AgreedFile.requireReadable(found, surveys, holders, _ -> true);
+        listing.add(requestFor(spec), found);
         List<AgreedFile> files = matches(Glob.allOf(spec), found);
         Copies.refusePacked(files);
         HivePartitions.refuseHiddenKeys(files, spec);
@@ -347,16 +349,22 @@ public final class Catalog implements AutoCloseable {
         return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
     }
 
-    private SortedMap<String, Survey> copiesFor(SurveyRequest request) {
-        SortedMap<String, Survey> byMachine = new TreeMap<>();
-        surveying.ofMachines(request).forEach((machine, all) -> {
-            var files = Lists.filter(all.files(), file -> mayHold.test(machine, file.path()));
-            var unreadable = Lists.filter(all.unreadable(), copy -> mayHold.test(machine, copy.path()));
-            if (!files.isEmpty() || all.files().isEmpty()) {
-                byMachine.put(machine, new Survey(files, all.layouts(), unreadable));
-            }
-        });
-        return byMachine;
+    /** A survey that has met other files than the run has is made again, since all of its files have had a say in it. */
+    private SortedMap<String, Survey> surveyAsListed(SurveyRequest request) {
+        SortedMap<String, Survey> bySite = survey(request);
+        Set<String> met = new HashSet<>();
+        for (Survey survey : bySite.values()) {
+            survey.files().forEach(file -> met.add(file.path()));
+            survey.unreadable().forEach(file -> met.add(file.path()));
+        }
+        Set<String> listed = listing.pathsOf(request, met);
+        return listed.equals(met) ? bySite : survey(request.keptTo(listed));
+    }
+
+    private SortedMap<String, Survey> survey(SurveyRequest request) {
+        return isOnMachines(request.spec())
+                ? surveying.ofMachines(request)
+                : new TreeMap<>(Map.of("", surveying.ofShared(request)));
     }
 
     /** Every node can read a mount. */
@@ -374,14 +382,13 @@ public final class Catalog implements AutoCloseable {
         return mounted == 0;
     }
 
-    private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> found) {
-        List<AgreedFile> files =
-                found.stream().filter(file -> wanted.test(file.file().path())).toList();
+    private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> files) {
         for (Glob glob : globs) {
-            if (found.stream()
-                            .noneMatch(file -> globs.size() == 1
-                                    || glob.matches(file.file().path()))
-                    || files.isEmpty()) {
+            // The first plan has not pinned the files that a glob found only as links to others.
+            if (files.stream()
+                    .noneMatch(file -> globs.size() == 1
+                            || wanted != null
+                            || glob.matches(file.file().path()))) {
                 Mounts mounts = Mounts.of(input);
                 String where = machines.count() == 0 || mounts.has(glob.prefix())
                         ? ""

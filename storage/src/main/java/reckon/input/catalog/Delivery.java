@@ -13,9 +13,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.site.Inspection;
@@ -94,19 +98,43 @@ public final class Delivery {
                 .distinct()
                 .forEach(path -> faults.add(path + " is not in the list"));
 
+        refuse(faults);
+        refuse(comparison.compare(pinned, found));
+    }
+
+    /** Refuses a listed file that holds data by its name, and that no source has. Any other is a marker. */
+    public void requireAllRead(List<Source> sources) {
+        if (expected.isEmpty()) {
+            return;
+        }
+        SortedSet<String> unread = new TreeSet<>(expected.keySet());
+        InputRecord.filesOf(sources).forEach(file -> unread.remove(file.path()));
+        foldersOfTables(sources).forEach(table -> unread.removeIf(path -> path.startsWith(table)));
         List<Glob> globs = sources.stream()
                 .flatMap(source -> globsOf(source.spec()).stream())
                 .toList();
-        expected.keySet().stream()
-                .filter(path -> !pinned.containsKey(path))
-                .forEach(path -> globs.stream()
-                        .filter(glob -> glob.nearlyMatches(path))
-                        .findFirst()
-                        .ifPresent(glob ->
-                                faults.add(path + " would not be read, since '" + glob + "' does not match it")));
-
+        List<String> faults = new ArrayList<>();
+        for (String path : unread) {
+            Optional<Glob> near =
+                    globs.stream().filter(glob -> glob.nearlyMatches(path)).findFirst();
+            if (near.isPresent()) {
+                faults.add(path + " would not be read, since '" + near.get() + "' does not match it");
+            } else if (Glob.namesData(path)) {
+                faults.add(
+                        path
+                                + " would not be read, since no path of the pipeline matches it; read it, or take it off the list");
+            }
+        }
         refuse(faults);
-        refuse(comparison.compare(pinned, found));
+    }
+
+    private static Stream<String> foldersOfTables(List<Source> sources) {
+        return sources.stream()
+                .filter(source -> source.spec().isTable())
+                .flatMap(source -> source.files().stream())
+                .map(PinnedFile::path)
+                .filter(path -> path.contains(".metadata.json"))
+                .map(path -> path.replaceFirst("(metadata/)?[^/]*\\z", ""));
     }
 
     /** After {@link #requireAsListed}: without the copies whose listed checksum could not be compared. */

@@ -37,6 +37,7 @@ public interface InputSite {
      * @param listed if the asker has made the listing, the files of it to describe, sorted by path
      * @param folders if only these are to be listed
      * @param voters if the asker has made the listing, the {@link CsvVoters#likely} ones
+     * @param only if it is settled which paths the run has, those. Any other file is as if it were not there.
      */
     record SurveyRequest(
             String root,
@@ -44,25 +45,34 @@ public interface InputSite {
             List<PublishedFile> published,
             @Nullable List<ListedFile> listed,
             @Nullable List<String> folders,
-            @Nullable Set<String> voters) {
+            @Nullable Set<String> voters,
+            @Nullable Set<String> only) {
         public SurveyRequest(String root, SourceSpec spec) {
             this(root, spec, List.of());
         }
 
         public SurveyRequest(String root, SourceSpec spec, List<PublishedFile> published) {
-            this(root, spec, published, null, null, null);
+            this(root, spec, published, null, null, null, null);
         }
 
         SurveyRequest of(List<ListedFile> objects) {
-            return new SurveyRequest(root, spec, published, objects, null, voters);
+            return new SurveyRequest(root, spec, published, objects, null, voters, null);
         }
 
         SurveyRequest withVoters(Set<String> likely) {
-            return new SurveyRequest(root, spec, published, listed, folders, likely);
+            return new SurveyRequest(root, spec, published, listed, folders, likely, only);
         }
 
         public SurveyRequest within(@Nullable List<String> some) {
-            return new SurveyRequest(root, spec, published, listed, some, voters);
+            return new SurveyRequest(root, spec, published, listed, some, voters, only);
+        }
+
+        public SurveyRequest keptTo(@Nullable Set<String> paths) {
+            return new SurveyRequest(root, spec, published, listed, folders, voters, paths);
+        }
+
+        boolean wants(String path) {
+            return only == null || only.contains(path);
         }
     }
 

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -114,7 +116,8 @@ public final class LocalSite implements InputSite, AutoCloseable {
         if (request.spec().isTable()) {
             return TableFolder.entries(store, request.spec().globs());
         }
-        List<Glob> globs = Glob.allOf(request.spec());
+        Set<String> only = request.only();
+        List<Glob> globs = only == null ? Glob.allOf(request.spec()) : Glob.allOf(request.spec(), new TreeSet<>(only));
         List<String> folders = request.folders();
         try {
             return request.spec().published()

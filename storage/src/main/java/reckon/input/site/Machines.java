@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.input.site.InputSite.Sample;
@@ -25,6 +26,7 @@ import reckon.input.site.InputSite.Survey;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.InputSite.SurveyedFile;
 import reckon.input.store.Glob;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /**
@@ -47,10 +49,24 @@ public final class Machines {
     private final Set<String> knownPaths = new HashSet<>();
 
     private String account = "";
+    private @Nullable Map<String, Set<String>> pinnedCopies;
 
     public Machines(SortedMap<String, RemoteSite> sites, int expectedFiles) {
         this.sites = new TreeMap<>(sites);
         this.expectedFiles = expectedFiles;
+    }
+
+    /** @param paths by machine, the only ones that it is asked about */
+    public void keepToCopies(Map<String, Set<String>> paths) {
+        pinnedCopies = paths;
+    }
+
+    private SurveyRequest of(String machine, SurveyRequest request) {
+        return pinnedCopies == null
+                ? request
+                : request.keptTo(pinnedCopies.getOrDefault(machine, Set.of()).stream()
+                        .filter(request::wants)
+                        .collect(toSet()));
     }
 
     public String account() {
@@ -89,7 +105,9 @@ public final class Machines {
                 .map(SurveyedFile::path)
                 .collect(toSet());
         Optional<String> lost = knownPaths.stream()
-                .filter(path -> !found.contains(path) && globs.stream().anyMatch(glob -> glob.matches(path)))
+                .filter(path -> !found.contains(path)
+                        && request.wants(path)
+                        && globs.stream().anyMatch(glob -> glob.matches(path)))
                 .min(String::compareTo);
         if (lost.isPresent()) {
             throw new ReckonException(
@@ -152,7 +170,7 @@ public final class Machines {
                 if (!silent.contains(machine)) {
                     unheard.add(machine);
                     awaited.put(machine, site);
-                    replies.expect(machine, site.survey(requests));
+                    replies.expect(machine, site.survey(Lists.map(requests, request -> of(machine, request))));
                 }
             });
         }

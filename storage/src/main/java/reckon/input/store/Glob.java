@@ -5,10 +5,15 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.input.catalog.Copies;
+import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
@@ -49,13 +54,20 @@ public final class Glob {
     private final boolean anyDepth;
     private final boolean entersHiddenFolders;
 
+    /** If it may match only some paths, those. */
+    private final @Nullable NavigableSet<String> only;
+
+    public static List<Glob> allOf(SourceSpec spec, NavigableSet<String> only) {
+        return Lists.map(allOf(spec), glob -> new Glob(glob, glob.start, only));
+    }
+
     public static List<Glob> allOf(SourceSpec spec) {
         return spec.globs().stream().map(text -> new Glob(text, spec)).toList();
     }
 
     /** Only its files in this folder, which lies below its {@link #prefix}. */
     public Glob within(String folder) {
-        return new Glob(this, folder + "/");
+        return new Glob(this, folder + "/", only);
     }
 
     /** The same files, by their paths within the place that has them. */
@@ -64,11 +76,21 @@ public final class Glob {
             return this;
         }
         String rest = mounts.within(String.join("/", namesOf(text)));
-        return new Glob(new Glob(rest.isEmpty() ? "." : rest, spec), mounts.within(start));
+        NavigableSet<String> inside = only == null
+                ? null
+                : new TreeSet<>(below(only, mounts.nameOf(prefix)).stream()
+                        .map(mounts::within)
+                        .toList());
+        return new Glob(new Glob(rest.isEmpty() ? "." : rest, spec), mounts.within(start), inside);
     }
 
-    private Glob(Glob whole, String start) {
+    private static SortedSet<String> below(NavigableSet<String> paths, String folder) {
+        return paths.subSet(folder + "/", folder + (char) ('/' + 1));
+    }
+
+    private Glob(Glob whole, String start, @Nullable NavigableSet<String> only) {
         this.start = start;
+        this.only = only;
         text = whole.text;
         spec = whole.spec;
         prefix = whole.prefix;
@@ -82,6 +104,7 @@ public final class Glob {
     private Glob(String text, SourceSpec spec) {
         this.text = text;
         this.spec = spec;
+        only = null;
         List<String> names = namesOf(text);
         int plain = (int) names.stream().takeWhile(name -> !Wildcards.in(name)).count();
         prefix = String.join("/", names.subList(0, plain));
@@ -133,21 +156,34 @@ public final class Glob {
     /** Whether it can match files in folders below its prefix. A name with the ending of a file is taken for one. */
     public boolean reachesFolders() {
         return isPlain
-                ? !PARQUET.matcher(prefix).find() && !CSV.matcher(prefix).find()
+                ? !namesData(prefix)
                 : anyDepth || folders.size() > (prefix.isEmpty() ? 0 : prefix.split("/").length);
     }
 
     public boolean matches(String path) {
-        return files.matcher(path).matches()
+        return (only == null || only.contains(path))
+                && files.matcher(path).matches()
                 && !(isForeign(path) && NO_DATA.matcher(path).find());
     }
 
-    /** Whether only its letter case or a packer's ending keeps a file from matching. */
+    /** Whether an earlier listing has settled its files, and judged what lay beside them. */
+    boolean isSettled() {
+        return only != null;
+    }
+
+    /** Whether only its letter case, a packer's ending or a folder in the place of a file keeps a path from matching. */
     public boolean nearlyMatches(String path) {
-        Pattern anyCase = Pattern.compile(files.pattern(), files.flags() | Pattern.CASE_INSENSITIVE);
+        Pattern anyCase = Pattern.compile(
+                files.pattern() + "(?:(?:/.*)?/[^._/][^/]*)?", files.flags() | Pattern.CASE_INSENSITIVE);
         return !isPlain
                 && !matches(path)
+                && !NO_DATA.matcher(path).find()
                 && Stream.of(path, Copies.unpacked(path)).anyMatch(anyCase.asMatchPredicate());
+    }
+
+    /** Whether it is Parquet or CSV by its ending. */
+    public static boolean namesData(String path) {
+        return PARQUET.matcher(path).find() || CSV.matcher(path).find();
     }
 
     /** Whether a file that this path takes in as a folder has the name of another format. */
@@ -178,7 +214,7 @@ public final class Glob {
                 return false;
             }
         }
-        return true;
+        return only == null || !below(only, folder).isEmpty();
     }
 
     public static List<String> namesOf(String text) {

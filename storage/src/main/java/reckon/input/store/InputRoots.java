@@ -15,6 +15,7 @@ import reckon.input.Parallel;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
+import reckon.s3.CredentialFiles;
 import reckon.s3.S3Address;
 import reckon.warehouse.Warehouse;
 
@@ -35,10 +36,10 @@ public record InputRoots(List<String> roots, List<String> closed) {
 
     /** @param own the node's folders of state and of credentials */
     public static InputRoots of(List<String> roots, Path... own) {
-        Path home = Path.of(System.getProperty("user.home"));
+        List<Path> ofTheProcess = Lists.join(List.of(Path.of("/proc"), Scratch.FOLDER), CredentialFiles.all());
         return new InputRoots(
                 List.copyOf(roots),
-                Stream.concat(Stream.of(own), Stream.of(Path.of("/proc"), home.resolve(".aws"), Scratch.FOLDER))
+                Stream.concat(Stream.of(own), ofTheProcess.stream())
                         .map(folder -> folder.toAbsolutePath().toString())
                         .toList());
     }
@@ -67,7 +68,10 @@ public record InputRoots(List<String> roots, List<String> closed) {
     private void checkPlace(String input, List<String> paths) {
         boolean onS3 = S3Address.matches(input);
         Path base = placeOf(input);
-        if ((onS3 && input.contains("/../")) || placesOf(roots, onS3).stream().noneMatch(base::startsWith)) {
+        // S3 itself takes a key literally, so the input must be under one root by both readings.
+        List<String> literal =
+                Lists.filter(roots, root -> !onS3 || (input + "/").startsWith(root.replaceFirst("/*\\z", "/")));
+        if ((onS3 && input.contains("/../")) || placesOf(literal, onS3).stream().noneMatch(base::startsWith)) {
             throw outside(input);
         }
         List<Path> closedPlaces = placesOf(closed, onS3);

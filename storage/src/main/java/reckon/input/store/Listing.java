@@ -123,7 +123,7 @@ final class Listing {
     SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
         found.values().removeIf(this::marksFolder);
         // A file that is named in full is the user's own choice.
-        if (!found.containsKey(glob.prefix())) {
+        if (!found.containsKey(glob.prefix()) && !glob.isSettled()) {
             refuseTables(explore, threads);
             leftovers.refuseAmong(found.keySet());
         }

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -183,20 +182,20 @@ class InputFilesTest {
         }
     }
 
-    @Test
-    void anExpectedFileThatAGlobNearlyMatchesIsNoMarker() throws IOException {
-        for (String name : List.of("a.csv", "b.CSV", "_DONE")) {
+    @ParameterizedTest
+    @ValueSource(strings = {"b.CSV", "b.csv.gz", "b.csv/part-00000", "late/b.csv", "b.parquet"})
+    void aListedFileOfDataThatNoSourceReadsIsNoMarker(String unread) throws IOException {
+        List<String> names = List.of("a.csv", unread, "_DONE", "c.csv/_SUCCESS", "README.txt");
+        for (String name : names) {
             input.write(name, "id\n1\n");
         }
         Delivery delivery = new Delivery(
                 new InputFiles(input.root.toString(), input.site, new TreeMap<>()),
-                Stream.of("a.csv", "b.CSV", "_DONE")
-                        .map(name -> new ExpectedFile(name, null))
-                        .toList());
+                names.stream().map(name -> new ExpectedFile(name, null)).toList());
         delivery.foresee(List.of(Input.spec("*.csv")));
-        assertThatThrownBy(() -> delivery.requireAsListed(List.of(input.pin("*.csv"))))
-                .hasMessageContaining("b.CSV would not be read")
-                .hasMessageNotContaining("_DONE");
+        assertThatThrownBy(() -> delivery.requireAllRead(List.of(input.pin("*.csv"))))
+                .hasMessageContaining(unread + " would not be read")
+                .hasMessageNotContainingAny("_DONE", "_SUCCESS", "README");
     }
 
     private Store storeAt(String root, boolean published) {

@@ -182,7 +182,7 @@ class SpreadSiteTest extends InputFixture {
         public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {
             return answer(() -> Lists.map(requests, asked -> {
                 Survey survey = input.site.survey(
-                        new SurveyRequest(root, asked.spec(), List.of(), asked.listed(), null, asked.voters()));
+                        new SurveyRequest(root, asked.spec(), List.of(), asked.listed(), null, asked.voters(), null));
                 surveyed.addAndGet(survey.files().size());
                 return survey;
             }));

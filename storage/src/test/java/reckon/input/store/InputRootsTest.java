@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.columns.BatchStream;
@@ -25,6 +26,7 @@ import reckon.input.site.InputSite;
 import reckon.input.site.LocalSite;
 import reckon.plan.Source;
 
+@Isolated
 class InputRootsTest {
     private static final String OUTSIDE = "is under no --input-root";
     private static final String CLOSED = "which no run may read";
@@ -73,6 +75,10 @@ class InputRootsTest {
         assertRefuses(OUTSIDE, roots, "s3://billing2/in");
         assertRefuses(OUTSIDE, roots, "s3://other/../billing/in");
         assertRefuses(OUTSIDE, roots, "/billing/in");
+        assertRefuses(OUTSIDE, roots, "s3://billing//in");
+        assertRefuses(OUTSIDE, roots, "s3://billing/./in/night");
+        assertReads(InputRoots.of(List.of("s3://billing//in")), "s3://billing//in/night", "a.csv");
+        assertRefuses(OUTSIDE, InputRoots.of(List.of("s3://billing//in")), "s3://billing/in");
 
         InputRoots all = InputRoots.anywhere().withoutStagingOf("s3://billing/warehouse");
         assertReads(all, "s3://billing", "in/a.csv");
@@ -107,6 +113,30 @@ class InputRootsTest {
                 "night/b.csv",
                 "warehouse.staging/run/a.parquet")) {
             assertRefuses(CLOSED, roots, folder, "night/a.csv", path);
+        }
+    }
+
+    /** The SDK reads each of these properties as it does its variable. */
+    @ParameterizedTest
+    @CsvSource({
+        "aws.sharedCredentialsFile, named",
+        "aws.configFile, named",
+        "aws.configFile, of-the-profile",
+        "aws.webIdentityTokenFile, named",
+        "aws.containerAuthorizationTokenFile, named"
+    })
+    void everyFileInWhichTheSdkLooksForSecretsIsClosed(String property, String closed) throws IOException {
+        file("a.csv");
+        Path named = Files.writeString(
+                file("named"), "[profile made-up]\nweb_identity_token_file = " + file("of-the-profile") + "\n");
+        assertReads(InputRoots.anywhere(), folder, closed);
+        System.setProperty(property, named.toString());
+        try {
+            assertRefuses(CLOSED, InputRoots.anywhere(), folder, closed);
+            Files.writeString(named, "no profile at all");
+            assertReads(InputRoots.anywhere(), folder, "a.csv");
+        } finally {
+            System.clearProperty(property);
         }
     }
 
