@@ -24,6 +24,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -351,6 +352,18 @@ public final class S3Store {
 
     public void put(S3Address object, byte[] bytes) {
         uploads.put(object, RequestBody.fromBytes(bytes));
+    }
+
+    /** A store sends its status before it copies, so only a whole result means that it has. */
+    public void copy(S3Address from, S3Address to) {
+        call("write " + to, client -> {
+            CopyObjectResult result = client.copyObject(it -> it.sourceBucket(from.bucket())
+                            .sourceKey(from.key())
+                            .destinationBucket(to.bucket())
+                            .destinationKey(to.key()))
+                    .copyObjectResult();
+            return Uploads.confirmed(result == null ? null : result.eTag());
+        });
     }
 
     /** Returns false if the object exists, which may be the work of this call's own first try. */

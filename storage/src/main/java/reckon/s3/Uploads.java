@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -150,10 +149,12 @@ final class Uploads {
         String what = "write " + object;
         Map<String, String> mark = Map.of(MARK, UUID.randomUUID().toString());
         String id = gateways.call(
-                        what,
-                        client -> client.createMultipartUpload(it ->
-                                it.bucket(object.bucket()).key(object.key()).metadata(mark)))
-                .uploadId();
+                what,
+                client -> Optional.ofNullable(client.createMultipartUpload(it -> it.bucket(object.bucket())
+                                        .key(object.key())
+                                        .metadata(mark))
+                                .uploadId())
+                        .orElseThrow(() -> new EOFException("the answer names no upload")));
         try {
             List<CompletedPart> parts = new ArrayList<>();
             for (long position = 0; position < size; position += partBytes) {
@@ -161,13 +162,11 @@ final class Uploads {
             }
             return gateways.call(what, client -> {
                 try {
-                    return Objects.requireNonNullElse(
-                            client.completeMultipartUpload(it -> it.bucket(object.bucket())
-                                            .key(object.key())
-                                            .uploadId(id)
-                                            .multipartUpload(upload -> upload.parts(parts)))
-                                    .eTag(),
-                            "");
+                    return confirmed(client.completeMultipartUpload(it -> it.bucket(object.bucket())
+                                    .key(object.key())
+                                    .uploadId(id)
+                                    .multipartUpload(upload -> upload.parts(parts)))
+                            .eTag());
                 } catch (NoSuchUploadException e) {
                     // So the store also answers the repeat of a request that worked.
                     return withMark(client, object, mark).orElseThrow(() -> e).eTag();

@@ -41,7 +41,9 @@ record FolderRecords(FolderLayout layout, Path folder, Disk disk, Drafts drafts)
             linked = false;
         }
         // Also when another writer linked it: that one may have died before it synced.
-        for (Path above = folder; above != null && above.startsWith(layout.warehouse()); above = above.getParent()) {
+        for (Path above = target.getParent();
+                above != null && above.startsWith(layout.warehouse());
+                above = above.getParent()) {
             disk.sync(above);
         }
         return linked;

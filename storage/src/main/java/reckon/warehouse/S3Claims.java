@@ -10,14 +10,9 @@ record S3Claims(S3Store store, S3Address records) implements ClaimFiles.Place {
     @Override
     public void copy(List<OutputFile> files, String folder) {
         var _ = Requests.forEach(files, file -> {
-            S3Address from = S3Address.parse(file.location());
             S3Address to = records.resolve(folder + ClaimFiles.nameOf(file));
-            return store.call(
-                    "write " + to,
-                    client -> client.copyObject(it -> it.sourceBucket(from.bucket())
-                            .sourceKey(from.key())
-                            .destinationBucket(to.bucket())
-                            .destinationKey(to.key())));
+            store.copy(S3Address.parse(file.location()), to);
+            return to;
         });
     }
 

@@ -9,19 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.s3.MockStore.Answer;
 
 class UploadsTest {
     private static final S3Address OBJECT = new S3Address("bucket", "key");
     private static final Answer BEGUN =
             new Answer(200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
-    private static final Answer COMPLETED = new Answer(200, "<CompleteMultipartUploadResult/>");
+    private static final Answer COMPLETED =
+            new Answer(200, "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>");
 
     @TempDir
     Path folder;
@@ -45,6 +48,33 @@ class UploadsTest {
         }
         String md5 = "DMF1ucDxtqgxw5niaXcmYQ==";
         assertThat(checksums).containsExactly(md5, md5, md5, md5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "  ", "<html>Back soon</html>", "<CopyObjectResult/>"})
+    void copyIsRepeatedUntilItsResultIsWhole(String first) throws IOException {
+        AtomicInteger tries = new AtomicInteger();
+        try (MockStore server = new MockStore(_ -> new Answer(
+                200, tries.getAndIncrement() == 0 ? first : "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>"))) {
+            new S3Store(server.settings()).copy(OBJECT, OBJECT.resolve("copy"));
+        }
+        assertThat(tries).hasValue(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<html>Back soon</html>"})
+    void bothEndsOfAnUploadInPartsAreRepeatedUntilTheirResultsAreWhole(String first) throws IOException {
+        List<Boolean> beginnings = new CopyOnWriteArrayList<>();
+        try (MockStore server = new MockStore(request -> {
+            if (!request.getRequestMethod().equals("POST")) {
+                return Answer.OK;
+            }
+            beginnings.add(begins(request.getRequestURI()));
+            return beginnings.size() % 2 == 1 ? new Answer(200, first) : beginnings.getLast() ? BEGUN : COMPLETED;
+        })) {
+            uploadInTwoParts(server);
+        }
+        assertThat(beginnings).containsExactly(true, true, false, false);
     }
 
     @Test

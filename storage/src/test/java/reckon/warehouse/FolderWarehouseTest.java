@@ -219,6 +219,24 @@ class FolderWarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void everyNewNameOfANightAndItsClaimsIsSynced() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        List<Path> unsynced = new ArrayList<>();
+        FolderWarehouse watched = new FolderWarehouse(folder, new Disk((step, path) -> {
+            if (step.equals("sync")) {
+                unsynced.removeIf(name -> path.equals(name.getParent()));
+            } else if (List.of("link", "rename", "create").contains(step) && !Files.exists(path)) {
+                unsynced.add(path);
+            }
+        }));
+        watched.claims().keep("ids/id=1", run.files());
+        watched.publish(run);
+        assertThat(unsynced)
+                .filteredOn(name -> name.startsWith(folder) && Files.exists(name))
+                .isEmpty();
+    }
+
+    @Test
     void failedStagingStepIsReportedAndLeavesNoFile() throws IOException {
         for (int failing = 0; failing < 5; failing++) {
             AtomicInteger untilFailure = new AtomicInteger(failing);
