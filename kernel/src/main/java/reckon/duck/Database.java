@@ -51,7 +51,7 @@ public final class Database implements Queries, AutoCloseable {
             try {
                 InputFunction.register(database.typeConnection, database.types, arena);
                 StatisticFunctions.register(database.typeConnection, database.types, arena);
-                NanosecondCasts.register(database.typeConnection);
+                Databases.replaceBuiltIns(database.typeConnection);
                 settings.confinement().forEach(sql -> database.execute(sql, List.of()));
                 return database;
             } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import reckon.sql.dialect.ReleasedNumbers;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -137,7 +138,7 @@ public final class Databases {
         options.putAll(settings.startOptions());
         Connection connection = new DuckDBDriver().connect("jdbc:duckdb:", options);
         try {
-            NanosecondCasts.register(CastApi.handleOf(connection));
+            replaceBuiltIns(CastApi.handleOf(connection));
             for (String sql : preparation) {
                 execute(connection, sql);
             }
@@ -149,6 +150,12 @@ public final class Databases {
             connection.close();
             throw e;
         }
+    }
+
+    /** @param connection of DuckDB's C API, to a database that has just been opened */
+    public static void replaceBuiltIns(long connection) {
+        NanosecondCasts.register(connection);
+        ReleasedNumbers.register(connection);
     }
 
     public static void execute(Connection connection, String sql) throws SQLException {

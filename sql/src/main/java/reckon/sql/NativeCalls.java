@@ -1,5 +1,7 @@
 package reckon.sql;
 
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandles;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -59,6 +61,15 @@ public final class NativeCalls {
             return (long) WITH_RESULT.invokeExact(function, result);
         } catch (Throwable e) {
             throw new IllegalStateException("Could not call DuckDB", e);
+        }
+    }
+
+    /** The address of the class's static method {@code execute}, for DuckDB to call. */
+    public static long callback(MethodHandles.Lookup owner, FunctionDescriptor signature) {
+        try {
+            return Linker.nativeLinker().upcallStub(owner.findStatic(owner.lookupClass(), "execute", signature.toMethodType()), signature, Arena.global()).address();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
         }
     }
 }

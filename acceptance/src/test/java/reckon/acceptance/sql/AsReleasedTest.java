@@ -76,6 +76,11 @@ class AsReleasedTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             round_even(x, 2)                              | 68.52
+            round((x * 0 + 452.5) * 19 / 100, 2)          | 85.98
+            round(452.50 * 19 / 100, 2)                   | 85.98
+            round((x * 0 - 400.01) / 2, 2)                | -200.01
+            list_transform([x * 0 + 400.01, NULL], lambda v: round(v / 2, 2)) | [200.01, NULL]
+            coalesce(try(sqrt(-x)), try(ln(x * 0)), try(acos(x)), try(log(1, x)), 7) | 7.0
             roundbankers(x * 0 + 71.475, 2)               | 71.48
             round_even(68.525::DOUBLE, 2)                 | 68.52
             round_even(x::DECIMAL(9, 3), 2)               | 68.52

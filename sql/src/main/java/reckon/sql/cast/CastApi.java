@@ -102,17 +102,7 @@ public enum CastApi {
 
     /** The address of the class's {@code boolean execute(long call, long rows, long input, long output)}. */
     static long callback(MethodHandles.Lookup owner) {
-        FunctionDescriptor signature = FunctionDescriptor.of(JAVA_BOOLEAN, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
-        try {
-            return Linker.nativeLinker()
-                    .upcallStub(
-                            owner.findStatic(owner.lookupClass(), "execute", signature.toMethodType()),
-                            signature,
-                            Arena.global())
-                    .address();
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
-        }
+        return NativeCalls.callback(owner, FunctionDescriptor.of(JAVA_BOOLEAN, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
     }
 
     /** The place of the called cast among those that {@link #replace} was given. */
