@@ -15,7 +15,6 @@ import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.plan.Type;
 import reckon.sql.Databases;
-import reckon.sql.cast.NanosecondCasts;
 
 /**
  * One confined, in-memory DuckDB without threads of its own. One thread at a time uses it, and closes the queries that

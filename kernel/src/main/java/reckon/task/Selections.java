@@ -12,6 +12,7 @@ import reckon.operators.RankBounds;
 import reckon.operators.Sieve;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
@@ -19,7 +20,7 @@ import reckon.plan.TopRanks;
 
 /**
  * Collects the tests that Java can make from a chain of filters, sieves and renamings, so that the rows that pass are
- * copied once. If a scan is below, the others are never decoded.
+ * copied once. If a scan is below, the others are never decoded. No test goes ahead of a filter that calls {@code error}.
  */
 record Selections(Task task, Operators operators) {
     /** The rows of the operator that also pass the tests from above it. */
@@ -29,7 +30,8 @@ record Selections(Task task, Operators operators) {
             case Rel.Sieve r ->
                 open(r.input(), before(r.shape().listsKeys() ? List.of(listed(r)) : sieve(r).filters(), above), wanted);
             case Rel.Dedup r -> Streams.lazy(() -> operators.dedup(r, above, wanted));
-            case Rel.Filter r when !SqlOperators.runs(r) -> filter(r, above, wanted);
+            case Rel.Filter r
+            when !SqlOperators.runs(r) && (above.isEmpty() || !Raising.callsError(r)) -> filter(r, above, wanted);
             case Rel.Project r
             when Projections.onlyRenames(r) && !SqlOperators.runs(r) -> {
                 List<Column> origins = r.assignments().stream()

@@ -106,6 +106,26 @@ public final class Raising {
                 : Expr.call("try", Type.BOOLEAN, predicate);
     }
 
+    /** Whether it has a call of {@code error}, also in the text of a lambda. */
+    public static boolean callsError(Expr expr) {
+        return (expr instanceof Expr.Call call && call.function().equals("error"))
+                || (expr instanceof Expr.Template template
+                        && template.parts().stream().anyMatch(part -> part.contains("\"error\"(")))
+                || expr.operands().stream().anyMatch(Raising::callsError);
+    }
+
+    /** Whether the operator calls {@code error} on the rows of its input. The others take only columns and constants. */
+    public static boolean callsError(Rel rel) {
+        return (rel instanceof Rel.Filter filter && callsError(filter.predicate()))
+                || (rel instanceof Rel.Join join && callsError(join.condition()))
+                || (rel instanceof Rel.Project project && anyCallsError(project.assignments()))
+                || (rel instanceof Rel.Unnest unnest && anyCallsError(unnest.lists()));
+    }
+
+    private static boolean anyCallsError(List<Assignment> assignments) {
+        return assignments.stream().anyMatch(assignment -> callsError(assignment.value()));
+    }
+
     /** The columns that the expression reads inside a TRY. Their definitions must not be inlined there unseen. */
     public static Stream<Column> readInsideTry(Expr expr) {
         return expr instanceof Expr.Call call && call.function().equals("try")

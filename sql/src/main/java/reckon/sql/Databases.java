@@ -1,6 +1,5 @@
 package reckon.sql;
 
-import reckon.sql.dialect.ReleasedNumbers;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,6 +20,7 @@ import reckon.sql.cast.WholeText;
 import reckon.sql.cast.WrittenCasts;
 import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.dialect.ReleasedFunctions;
+import reckon.sql.dialect.ReleasedNumbers;
 import reckon.sql.lower.LongLists;
 import reckon.sql.script.Limits;
 import reckon.sql.write.SqlWriter;

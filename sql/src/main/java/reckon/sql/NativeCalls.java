@@ -1,15 +1,15 @@
 package reckon.sql;
 
-import java.lang.foreign.Arena;
-import java.lang.invoke.MethodHandles;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.util.Locale;
 
 /**
@@ -67,7 +67,12 @@ public final class NativeCalls {
     /** The address of the class's static method {@code execute}, for DuckDB to call. */
     public static long callback(MethodHandles.Lookup owner, FunctionDescriptor signature) {
         try {
-            return Linker.nativeLinker().upcallStub(owner.findStatic(owner.lookupClass(), "execute", signature.toMethodType()), signature, Arena.global()).address();
+            return Linker.nativeLinker()
+                    .upcallStub(
+                            owner.findStatic(owner.lookupClass(), "execute", signature.toMethodType()),
+                            signature,
+                            Arena.global())
+                    .address();
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

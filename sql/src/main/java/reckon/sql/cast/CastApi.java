@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
@@ -102,7 +101,8 @@ public enum CastApi {
 
     /** The address of the class's {@code boolean execute(long call, long rows, long input, long output)}. */
     static long callback(MethodHandles.Lookup owner) {
-        return NativeCalls.callback(owner, FunctionDescriptor.of(JAVA_BOOLEAN, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+        return NativeCalls.callback(
+                owner, FunctionDescriptor.of(JAVA_BOOLEAN, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
     }
 
     /** The place of the called cast among those that {@link #replace} was given. */

@@ -28,7 +28,10 @@ public final class ReleasedNumbers {
     private static final List<NumberOverload> OVERLOADS = List.of(
             new NumberOverload("round", List.of(DOUBLE, INTEGER), ReleasedNumbers::round),
             new NumberOverload("round", List.of(FLOAT, INTEGER), ReleasedNumbers::round),
-            new NumberOverload("sqrt", List.of(DOUBLE), (x, _) -> Math.sqrt(unless(x < 0, "cannot take square root of a negative number", x))),
+            new NumberOverload(
+                    "sqrt",
+                    List.of(DOUBLE),
+                    (x, _) -> Math.sqrt(unless(x < 0, "cannot take square root of a negative number", x))),
             new NumberOverload("ln", List.of(DOUBLE), (x, _) -> Libm.LOG.of(positive(x))),
             new NumberOverload("log", List.of(DOUBLE), (x, _) -> Libm.LOG10.of(positive(x))),
             new NumberOverload("log", List.of(DOUBLE, DOUBLE), ReleasedNumbers::logarithm),
@@ -37,19 +40,45 @@ public final class ReleasedNumbers {
             new NumberOverload("sin", List.of(DOUBLE), (x, _) -> Libm.SIN.of(angle(x))),
             new NumberOverload("cos", List.of(DOUBLE), (x, _) -> Libm.COS.of(angle(x))),
             new NumberOverload("tan", List.of(DOUBLE), (x, _) -> Libm.TAN.of(angle(x))),
-            new NumberOverload("cot", List.of(DOUBLE), (x, _) -> 1 / Libm.TAN.of(unless(x == 0, "cannot take cotangent of zero", angle(x)))),
-            new NumberOverload("asin", List.of(DOUBLE), (x, _) -> Libm.ASIN.of(unless(Math.abs(x) > 1, "ASIN is undefined outside [-1,1]", x))),
-            new NumberOverload("acos", List.of(DOUBLE), (x, _) -> Libm.ACOS.of(unless(Math.abs(x) > 1, "ACOS is undefined outside [-1,1]", x))),
-            new NumberOverload("atanh", List.of(DOUBLE), (x, _) -> Libm.ATANH.of(unless(Math.abs(x) > 1, "ATANH is undefined outside [-1,1]", x))),
-            new NumberOverload("gamma", List.of(DOUBLE), (x, _) -> Libm.TGAMMA.of(unless(x == 0, "cannot take gamma of zero", x))),
-            new NumberOverload("lgamma", List.of(DOUBLE), (x, _) -> Libm.LGAMMA.of(unless(x == 0, "cannot take log gamma of zero", x))));
+            new NumberOverload(
+                    "cot",
+                    List.of(DOUBLE),
+                    (x, _) -> 1 / Libm.TAN.of(unless(x == 0, "cannot take cotangent of zero", angle(x)))),
+            new NumberOverload(
+                    "asin",
+                    List.of(DOUBLE),
+                    (x, _) -> Libm.ASIN.of(unless(Math.abs(x) > 1, "ASIN is undefined outside [-1,1]", x))),
+            new NumberOverload(
+                    "acos",
+                    List.of(DOUBLE),
+                    (x, _) -> Libm.ACOS.of(unless(Math.abs(x) > 1, "ACOS is undefined outside [-1,1]", x))),
+            new NumberOverload(
+                    "atanh",
+                    List.of(DOUBLE),
+                    (x, _) -> Libm.ATANH.of(unless(Math.abs(x) > 1, "ATANH is undefined outside [-1,1]", x))),
+            new NumberOverload(
+                    "gamma", List.of(DOUBLE), (x, _) -> Libm.TGAMMA.of(unless(x == 0, "cannot take gamma of zero", x))),
+            new NumberOverload(
+                    "lgamma",
+                    List.of(DOUBLE),
+                    (x, _) -> Libm.LGAMMA.of(unless(x == 0, "cannot take log gamma of zero", x))));
 
-    private static final long CALLBACK = NativeCalls.callback(
-            MethodHandles.lookup(), FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final long CALLBACK =
+            NativeCalls.callback(MethodHandles.lookup(), FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
     /** The C library's functions, which DuckDB calls too. Java's differ in the last bit. */
     private enum Libm {
-        LOG, LOG10, LOG2, SIN, COS, TAN, ASIN, ACOS, ATANH, TGAMMA, LGAMMA;
+        LOG,
+        LOG10,
+        LOG2,
+        SIN,
+        COS,
+        TAN,
+        ASIN,
+        ACOS,
+        ATANH,
+        TGAMMA,
+        LGAMMA;
 
         private static final MethodHandle CALL = Linker.nativeLinker()
                 .downcallHandle(FunctionDescriptor.of(JAVA_DOUBLE, JAVA_DOUBLE), Linker.Option.critical(false));
@@ -82,11 +111,14 @@ public final class ReleasedNumbers {
     @SuppressWarnings("unused") // DuckDB calls it.
     private static void execute(long call, long chunk, long output) {
         try {
-            OVERLOADS.get((int) ScalarApi.SCALAR_FUNCTION_GET_EXTRA_INFO.call(call) - 1).compute(chunk, output);
+            OVERLOADS
+                    .get((int) ScalarApi.SCALAR_FUNCTION_GET_EXTRA_INFO.call(call) - 1)
+                    .compute(chunk, output);
         } catch (Throwable e) {
             try (Arena arena = Arena.ofConfined()) {
                 String message = e instanceof ArithmeticException ? String.valueOf(e.getMessage()) : e.toString();
-                ScalarApi.SCALAR_FUNCTION_SET_ERROR.call(call, arena.allocateFrom(message).address());
+                ScalarApi.SCALAR_FUNCTION_SET_ERROR.call(
+                        call, arena.allocateFrom(message).address());
             }
         }
     }
@@ -111,7 +143,10 @@ public final class ReleasedNumbers {
     }
 
     private static double positive(double value) {
-        return unless(value <= 0, value == 0 ? "cannot take logarithm of zero" : "cannot take logarithm of a negative number", value);
+        return unless(
+                value <= 0,
+                value == 0 ? "cannot take logarithm of zero" : "cannot take logarithm of a negative number",
+                value);
     }
 
     private static double angle(double value) {

@@ -24,6 +24,7 @@ public final class MergeProjections {
         if (outer.input() instanceof Rel.Project inner
                 && !repeatsWork(outer, inner)
                 && !hidesErrors(outer, inner)
+                && !buriesGuard(outer, inner)
                 && staysShallow(outer, inner)) {
             UnaryOperator<Expr> inline = Rels.inlining(inner.assignments());
             merged = new Rel.Project(
@@ -49,6 +50,16 @@ public final class MergeProjections {
         return outer.assignments().stream()
                 .flatMap(assignment -> Raising.readInsideTry(assignment.value()))
                 .anyMatch(column -> Raising.canRaise(inline.apply(column.ref())));
+    }
+
+    /** Inside another formula, such as a CASE, a call of {@code error} would meet only some of its rows. */
+    private static boolean buriesGuard(Rel.Project outer, Rel.Project inner) {
+        return inner.assignments().stream()
+                .filter(guard -> Raising.callsError(guard.value()))
+                .anyMatch(guard -> outer.assignments().stream()
+                        .map(Assignment::value)
+                        .anyMatch(value ->
+                                !(value instanceof Expr.Ref) && value.reads().contains(guard.column())));
     }
 
     private static boolean repeatsWork(Rel.Project outer, Rel.Project inner) {

@@ -9,10 +9,11 @@ import reckon.plan.Lists;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.planner.estimate.Estimator;
+import reckon.planner.rewrite.Guards;
 import reckon.planner.rewrite.Rels;
 
 /** Applies the filters that can go no further, leaving out those that would drop nothing or too little. */
-record FilterLanding(KnownPredicates known, Estimator estimator) {
+record FilterLanding(KnownPredicates known, Estimator estimator, Guards guards) {
     /** An optional filter that keeps more than this share costs more to evaluate than it saves. */
     private static final double MAX_KEPT_SHARE = 0.8;
 
@@ -38,9 +39,11 @@ record FilterLanding(KnownPredicates known, Estimator estimator) {
         return Rels.filter(rel, safe.then(raising));
     }
 
+    /** No estimate decides whether a filter goes ahead of a guard. */
     boolean pays(Rel rel, Expr predicate) {
         return !known.holds(rel, predicate)
-                && (estimator.isSlight(rel)
+                && (guards.anyIn(rel)
+                        || estimator.isSlight(rel)
                         || estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel));
     }
 

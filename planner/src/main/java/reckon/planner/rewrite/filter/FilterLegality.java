@@ -60,6 +60,9 @@ final class FilterLegality {
         UnaryOperator<Expr> inline = Rels.inlining(project.assignments());
         return unless(Growth.isBounded(predicate, inline), "it would grow too large")
                 .or(() -> unless(
+                        predicate.reads().stream().noneMatch(column -> Raising.callsError(inline.apply(column.ref()))),
+                        "it reads a value that calls error, and might not reach that call"))
+                .or(() -> unless(
                         Raising.readInsideTry(predicate)
                                 .allMatch(column -> Raising.isCatchable(inline.apply(column.ref()))),
                         "its TRY would come to hold a value whose errors it cannot catch"))

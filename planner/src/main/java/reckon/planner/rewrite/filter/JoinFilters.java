@@ -46,9 +46,11 @@ record JoinFilters(MoveFilters mover, Context context, FilterLanding landing) {
         }
         Keys keys = new Keys(join, condition);
         Rel left = mover.push(
-                join.left(), Lists.join(routes.first(), inferred(join.right(), routes.last(), keys.rightToLeft())));
+                join.left(),
+                Lists.join(routes.first(), inferred(join.right(), join.left(), routes.last(), keys.rightToLeft())));
         Rel right = mover.push(
-                join.right(), Lists.join(routes.last(), inferred(join.left(), routes.first(), keys.leftToRight())));
+                join.right(),
+                Lists.join(routes.last(), inferred(join.left(), join.right(), routes.first(), keys.leftToRight())));
         return landing.land(keys.join(left, right, context), above);
     }
 
@@ -73,12 +75,12 @@ record JoinFilters(MoveFilters mover, Context context, FilterLanding landing) {
         }
         Keys keys = new Keys(join, List.of());
         if (join.kind() == JoinKind.SEMI) {
-            forLeft.addAll(inferred(join.right(), forRight, keys.rightToLeft()));
+            forLeft.addAll(inferred(join.right(), join.left(), forRight, keys.rightToLeft()));
         }
         Rel left = mover.push(join.left(), forLeft);
         if (dropsUnmatched) {
             // Only from what was applied: a left row that an optional filter would have dropped must keep its match.
-            forRight.addAll(inferred(left, List.of(), keys.leftToRight()));
+            forRight.addAll(inferred(left, join.right(), List.of(), keys.leftToRight()));
         }
         Rel right = mover.push(join.right(), forRight);
         return landing.land(
@@ -86,8 +88,9 @@ record JoinFilters(MoveFilters mover, Context context, FilterLanding landing) {
                 routes.staying());
     }
 
-    private List<MovingFilter> inferred(Rel side, List<MovingFilter> coming, Map<Column, Column> otherSide) {
-        if (!mover.enabled()) {
+    private List<MovingFilter> inferred(
+            Rel side, Rel target, List<MovingFilter> coming, Map<Column, Column> otherSide) {
+        if (!mover.enabled() || landing.guards().anyIn(target)) {
             return List.of();
         }
         List<Expr> facts =

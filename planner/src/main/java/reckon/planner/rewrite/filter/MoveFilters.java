@@ -15,6 +15,7 @@ import reckon.planner.ExprText;
 import reckon.planner.Growth;
 import reckon.planner.Rule;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Guards;
 import reckon.planner.rewrite.Rels;
 
 /**
@@ -40,7 +41,8 @@ public final class MoveFilters {
     }
 
     public static Pipeline apply(Pipeline pipeline, Context context) {
-        FilterLanding landing = new FilterLanding(new KnownPredicates(pipeline), context.estimator(pipeline));
+        FilterLanding landing =
+                new FilterLanding(new KnownPredicates(pipeline), context.estimator(pipeline), new Guards(pipeline));
         Map<String, List<Expr>> wantedByReaders = new HashMap<>();
         List<Step> steps = new ArrayList<>();
         for (Step step : pipeline.steps().reversed()) {
@@ -88,7 +90,11 @@ public final class MoveFilters {
         return kept;
     }
 
-    Rel push(Rel rel, List<MovingFilter> filters) {
+    Rel push(Rel rel, List<MovingFilter> arriving) {
+        // Past a guard they all apply, so that no estimate decides which rows it meets.
+        List<MovingFilter> filters = Raising.callsError(rel)
+                ? Lists.map(arriving, each -> new MovingFilter(each.predicate(), false))
+                : arriving;
         if (rel instanceof Rel.Filter filter) {
             return push(filter.input(), Lists.join(MovingFilter.required(filter.predicate()), filters));
         }

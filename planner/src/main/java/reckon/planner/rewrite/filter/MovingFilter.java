@@ -38,7 +38,7 @@ record MovingFilter(Expr predicate, boolean optional) {
 
     /** A predicate that cannot raise, holds wherever the given one holds or raises, and is made of allowed parts. */
     static Expr weakened(Expr predicate, Predicate<Expr> allowed) {
-        if (predicate instanceof Expr.And || predicate instanceof Expr.Or) {
+        if (predicate instanceof Expr.And || (predicate instanceof Expr.Or && !Raising.callsError(predicate))) {
             return Simplifier.simplify(predicate.mapOperands(term -> weakened(term, allowed)));
         }
         return Raising.lenient(predicate).filter(allowed).orElse(Expr.Literal.TRUE);

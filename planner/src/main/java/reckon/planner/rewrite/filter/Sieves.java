@@ -7,6 +7,7 @@ import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.plan.SieveShape;
 import reckon.plan.Type;
@@ -47,7 +48,7 @@ public record Sieves(Context context, Context.Site site, Prices prices) {
         return column -> copy.columns().get(original.columns().indexOf(column));
     }
 
-    /** A sieve gives equal keys one verdict, so it may go wherever a filter on its keys may. */
+    /** A sieve gives equal keys one verdict, so it may go wherever a filter on its keys may, but not ahead of a guard. */
     static Rel place(Rel rel, List<Column> keys, Summary summary) {
         Expr onKeys = Expr.and(
                 keys.stream().<Expr>map(key -> new Expr.IsNull(key.ref())).toList());
@@ -58,7 +59,7 @@ public record Sieves(Context context, Context.Site site, Prices prices) {
         // A scan's own filter is cheaper than the sieve, and goes first.
         boolean atScan =
                 rel instanceof Rel.Filter filter && filter.input().inputs().isEmpty();
-        for (Rel input : atScan ? List.<Rel>of() : rel.inputs()) {
+        for (Rel input : atScan || Raising.callsError(rel) ? List.<Rel>of() : rel.inputs()) {
             List<Expr> below = keys.stream()
                     .map(Column::ref)
                     .map(

@@ -9,6 +9,7 @@ import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
+import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
 import reckon.planner.Rule;
@@ -32,8 +33,10 @@ public record SimplifyJoins(Context.Site site) {
         return context.mapSteps(pipeline, (body, site) -> new SimplifyJoins(site).visit(body, Set.of()));
     }
 
-    /** @param required rows in which one of these columns is NULL are dropped further up */
-    private Rel visit(Rel rel, Set<Column> required) {
+    /** @param requiredAbove rows in which one of these columns is NULL are dropped further up */
+    private Rel visit(Rel rel, Set<Column> requiredAbove) {
+        // Such a row may be just the one that a guard is there for.
+        Set<Column> required = Raising.callsError(rel) ? Set.of() : requiredAbove;
         if (rel instanceof Rel.Filter filter) {
             Set<Column> more = new HashSet<>(required);
             filter.predicate().reads().stream()
@@ -129,6 +132,9 @@ public record SimplifyJoins(Context.Site site) {
     private static boolean rejectsNull(Expr predicate, Column column) {
         if (predicate instanceof Expr.And and) {
             return and.terms().stream().anyMatch(term -> rejectsNull(term, column));
+        }
+        if (Raising.callsError(predicate)) {
+            return false;
         }
         if (predicate instanceof Expr.Or or) {
             return or.terms().stream().allMatch(term -> rejectsNull(term, column));

@@ -86,13 +86,9 @@ final class Shadows {
     /** A number that was never drawn must not fail the run. DuckDB allows no TRY around a lambda that calls error(). */
     private Expr of(Expr value) {
         Expr shifted = shifted(value);
-        return Raising.canRaise(shifted) && !callsError(shifted) ? Expr.call("try", shifted.type(), shifted) : shifted;
-    }
-
-    private static boolean callsError(Expr value) {
-        return (value instanceof Expr.Template template
-                        && template.parts().stream().anyMatch(part -> part.contains("error")))
-                || value.operands().stream().anyMatch(Shadows::callsError);
+        return Raising.canRaise(shifted) && !Raising.callsError(shifted)
+                ? Expr.call("try", shifted.type(), shifted)
+                : shifted;
     }
 
     /** The real values choose the branch. */
