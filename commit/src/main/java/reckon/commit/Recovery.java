@@ -80,7 +80,10 @@ public final class Recovery {
                 objection instanceof Standing.Unseen ? LedgerView::committedSeries : LedgerView::series;
         return term.ask(new Request.Identity())
                 .run(identity -> refuseWrongWarehouse(identity, objection, choices.acceptLoss()))
-                .then(_ -> Later.onlyIf(objection != null, () -> new UnrecordedCommits(term, survey).settle(choices)))
+                .then(_ -> Later.onlyIf(
+                        objection != null,
+                        () -> new UnrecordedCommits(term, survey)
+                                .settle(choices, objection instanceof Standing.Unseen)))
                 .then(_ -> Later.until(() -> tryTakeOver(used)))
                 .then(this::finishWarehouse)
                 .then(this::teachLedger)

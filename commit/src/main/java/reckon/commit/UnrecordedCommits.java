@@ -20,11 +20,15 @@ import reckon.warehouse.Logbook;
  * as it proposed it, and the lost majority may have cancelled its run since. Only the operator can know.
  */
 record UnrecordedCommits(Term term, Survey survey) {
-    /** Changes nothing unless each has an answer. */
-    Later<Later.Done> settle(Recovery.Choices choices) {
+    /**
+     * Changes nothing unless each has an answer.
+     *
+     * @param mayHaveBeenSeen whether the warehouse has lost something, and so perhaps their manifests
+     */
+    Later<Later.Done> settle(Recovery.Choices choices, boolean mayHaveBeenSeen) {
         return term.ask(new Request.ReadLogbook(null))
                 .map(entries -> term.read(view -> toDiscard(choices, entries, view)))
-                .then(runs -> Later.each(runs, run -> term.require(new Command.Discard(run.runId()))));
+                .then(runs -> Later.each(runs, run -> term.require(new Command.Discard(run.runId(), mayHaveBeenSeen))));
     }
 
     private List<Receipt> toDiscard(Recovery.Choices choices, Logbook.Reading entries, LedgerView view) {

@@ -206,8 +206,12 @@ public sealed interface Command {
     /** Learns a run that another ledger committed and never made visible. If it is news, every unfinished run fails. */
     record Await(Publication publication) implements Command {}
 
-    /** Fails a run whose commit a recovery has found in no other place than this log. Answered by {@link Reply.Changed}. */
-    record Discard(String runId) implements Command {}
+    /**
+     * Fails a run whose commit a recovery has found in no other place than this log. Answered by {@link Reply.Changed}.
+     *
+     * @param keepsNumbers whether it may have been visible, in a warehouse that is lost
+     */
+    record Discard(String runId, boolean keepsNumbers) implements Command {}
 
     /**
      * Notes that this ledger has taken a warehouse over.

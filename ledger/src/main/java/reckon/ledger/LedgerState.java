@@ -72,7 +72,7 @@ public final class LedgerState {
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
             case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark(), mark.keepsNumbers());
             case Command.Await await -> await(await.publication());
-            case Command.Discard discard -> unpublished.discard(discard.runId());
+            case Command.Discard discard -> unpublished.discard(discard.runId(), discard.keepsNumbers());
             case Command.Amend amend -> amend(amend);
             case Command.Bind bind -> bind(bind);
             case Command.Retire retire -> retirements.retire(retire.key(), retire.forget());

@@ -1,6 +1,7 @@
 package reckon.ledger;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -112,6 +113,24 @@ public interface LedgerView {
         unpublished()
                 .forEach(run -> run.receipt().seriesEnds().forEach((name, end) -> ends.merge(name, end, Math::max)));
         return ends;
+    }
+
+    /**
+     * If ledger and warehouse have both gone back in time, only a caller still knows of the numbers that were given since.
+     * It may have read them from a run that is visible and not yet called published, so committed numbers count. A void run
+     * returns those, so a run is judged again at its turn and at its commit.
+     */
+    default Optional<Reply.Refused> unlessReached(Map<String, Long> lastSeen) {
+        SortedMap<String, Long> ends = committedSeries();
+        return lastSeen.entrySet().stream()
+                .filter(seen -> ends.getOrDefault(seen.getKey(), 0L) < seen.getValue())
+                .min(Map.Entry.comparingByKey())
+                .map(seen -> new Reply.Refused(
+                        Reply.Reason.SERIES_MOVED,
+                        ("Series '%s' has not reached %d, which --last-seen names, so numbers would repeat. If this cluster"
+                                        + " was restored from an older backup, restore a later one, or pass over those"
+                                        + " numbers with `reckon series advance %1$s %2$d`.")
+                                .formatted(seen.getKey(), seen.getValue())));
     }
 
     /** The receipts of runs that this ledger never committed, or never retired. While there are any, nothing may be admitted. */

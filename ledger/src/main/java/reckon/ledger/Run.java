@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import reckon.plan.Priority;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
@@ -81,6 +82,20 @@ public record Run(
 
         public Result(SortedMap<String, Receipt.Numbers> drawn, String summary, String error) {
             this(drawn, summary, error, false);
+        }
+
+        /** For a run that is given up after its commit. */
+        public String describeKeptNumbers() {
+            return drawn.isEmpty()
+                    ? "It has used no numbers."
+                    : drawn.entrySet().stream()
+                            .map(own -> "%s %d to %d"
+                                    .formatted(
+                                            own.getKey(),
+                                            own.getValue().first(),
+                                            own.getValue().last()))
+                            .collect(Collectors.joining(
+                                    ", ", "Numbers that may have been seen, and stay unused: ", "."));
         }
 
         static Result refusal(String error, String summary) {

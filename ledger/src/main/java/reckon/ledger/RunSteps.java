@@ -120,7 +120,9 @@ final class RunSteps {
         if (run.isTrial()) {
             return new Refused(Reason.INVALID, "A trial cannot be published");
         }
-        Optional<Refused> overtaken = admissions.unlessReplaceable(run.key(), run.profile());
+        Optional<Refused> overtaken = admissions
+                .unlessReplaceable(run.key(), run.profile())
+                .or(() -> book.unlessReached(run.terms().lastSeen()));
         if (overtaken.isPresent()) {
             turnAway(run, overtaken.get().message(), publish.summary());
             return overtaken.get();

@@ -1,5 +1,10 @@
 package reckon.ledger;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Priority;
 import reckon.plan.Trials;
@@ -10,12 +15,14 @@ import reckon.plan.Trials;
  * @param yields how often a later run has gone first while this was the oldest that it passed
  * @param trial null for a real run
  * @param submitter the name of the token that started the run; null up to stored format 4
+ * @param lastSeen for each series, the last number that the submitter has seen; empty up to stored format 5
  */
 public record Terms(
         Priority priority,
         int yields,
         @Nullable Trial trial,
-        @Nullable String submitter) {
+        @Nullable String submitter,
+        SortedMap<String, Long> lastSeen) {
     public static final Terms NORMAL = of(Priority.NORMAL);
 
     /** After these no later run goes first. */
@@ -27,16 +34,25 @@ public record Terms(
      */
     public record Trial(long expiresAtMillis, @Nullable String output) {}
 
+    public Terms {
+        lastSeen = Objects.requireNonNullElse(lastSeen, Collections.emptySortedMap());
+    }
+
     public static Terms of(Priority priority) {
-        return new Terms(priority, 0, null, null);
+        return new Terms(priority, 0, null, null, Collections.emptySortedMap());
+    }
+
+    public Terms after(Map<String, Long> seen) {
+        return new Terms(priority, yields, trial, submitter, new TreeMap<>(seen));
     }
 
     public Terms by(String token) {
-        return new Terms(priority, yields, trial, token);
+        return new Terms(priority, yields, trial, token, lastSeen);
     }
 
     public Terms asTrialAt(long nowMillis, @Nullable String output) {
-        return new Terms(priority, yields, new Trial(nowMillis + Trials.KEPT_FOR.toMillis(), output), submitter);
+        return new Terms(
+                priority, yields, new Trial(nowMillis + Trials.KEPT_FOR.toMillis(), output), submitter, lastSeen);
     }
 
     public boolean isTrial() {
@@ -53,6 +69,6 @@ public record Terms(
     }
 
     Terms yielded() {
-        return new Terms(priority, yields + 1, trial, submitter);
+        return new Terms(priority, yields + 1, trial, submitter, lastSeen);
     }
 }

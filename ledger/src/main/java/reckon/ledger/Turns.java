@@ -43,7 +43,8 @@ final class Turns {
         for (Run listed : line.runs) {
             Run run = book.runById(listed.id()).orElseThrow();
             if (run.state() == State.QUEUED && line.obstacleOf(run).isEmpty() && isCurrent(run)) {
-                IndexRules.beforeStart(book, run.profile(), run.isTrial())
+                book.unlessReached(run.terms().lastSeen())
+                        .or(() -> IndexRules.beforeStart(book, run.profile(), run.isTrial()))
                         .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
                 line = new Line();
             }

@@ -70,25 +70,26 @@ final class Unpublished {
         return new Reply.Done();
     }
 
-    Reply discard(String runId) {
+    Reply discard(String runId, boolean keepsNumbers) {
         Run run = book.runById(runId)
                 .filter(found -> found.state() == State.COMMITTED)
                 .orElse(null);
         if (run == null) {
             return notCommitted(runId);
         }
-        if (publicationOf(run).receipt().isCountedIn(book.series())) {
+        String error = "The ledger was recovered, and the operator discarded this run's commit";
+        if (keepsNumbers && !run.result().drawn().isEmpty()) {
+            useNumbersOf(run);
+            error += ". " + run.result().describeKeptNumbers();
+        } else if (publicationOf(run).receipt().isCountedIn(book.series())) {
             return new Refused(
                     Reason.ALREADY_COMMITTED,
                     ("Run '%s' has moved this ledger's series, which cannot move back. Stop all coordinators, start them"
                                     + " with empty folders, and recover those. That loses no published run.")
                             .formatted(run.key()));
         }
-        return new Reply.Changed(book.put(run.in(
-                State.FAILED,
-                Run.Result.failure(
-                        "The ledger was recovered, and the operator discarded this run's commit",
-                        run.result().summary()))));
+        return new Reply.Changed(book.put(
+                run.in(State.FAILED, Run.Result.failure(error, run.result().summary()))));
     }
 
     private Publication publicationOf(Run run) {

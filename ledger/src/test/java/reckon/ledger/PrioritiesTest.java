@@ -100,7 +100,7 @@ class PrioritiesTest {
         ledger.replan("backfill");
         assertThat(ledger.seenBy("backfill")).containsExactly("tonight");
         assertThat(execution("backfill").number()).isGreaterThan(1);
-        assertThat(ledger.run("backfill").terms()).isEqualTo(new Terms(LOW, 1, null, null));
+        assertThat(ledger.run("backfill").terms()).isEqualTo(Terms.of(LOW).yielded());
     }
 
     @Test

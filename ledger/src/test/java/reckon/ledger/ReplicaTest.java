@@ -253,8 +253,8 @@ class ReplicaTest {
         byte[] snapshot = logOf(history()).replica.snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {6})).hasMessageContaining("has format 6");
-        assertThatThrownBy(() -> Log.of(List.of(new byte[] {6}))).hasMessageContaining("Log entry 0 has format 6");
+        assertThatThrownBy(() -> new Replica(new byte[] {7})).hasMessageContaining("has format 7");
+        assertThatThrownBy(() -> Log.of(List.of(new byte[] {7}))).hasMessageContaining("Log entry 0 has format 7");
     }
 
     private static Log logOf(List<Command> commands) {

@@ -48,6 +48,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
     /** A client then asks again. */
     private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(30);
 
+    private static final Duration LONGEST_PUBLICATION = Duration.ofSeconds(3);
+
     private record Output(
             String key,
             String output,
@@ -199,6 +201,9 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "'" + key + "' is a trial, and only a published run can be verified.");
         }
+        // The caller may have seen the manifest a moment before the ledger calls the run published.
+        var _ = awaitEnd(
+                leader, view -> view.run(key).filter(run -> run.state() == Run.State.COMMITTED), LONGEST_PUBLICATION);
         RunChecks checks = leader.admission().checks;
         return leader.publisher().reading(() -> checkedOutput(key, run -> checks.checkedManifestOf(run, verify)));
     }
@@ -210,7 +215,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                     .find()
                     .map(found -> Output.of(key, found.location(), found.files(), Trials.NOTICE));
         }
-        return latest.filter(found -> found.state().isCommitted() && found.retention() == Retention.KEPT)
+        return latest.filter(Run::hasTables)
                 .flatMap(manifest)
                 .map(published -> Output.of(key, published.location(), published.files(), null));
     }

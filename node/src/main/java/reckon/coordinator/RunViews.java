@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
@@ -164,20 +163,10 @@ record RunViews(
         return switch (run.state()) {
             case QUEUED, RUNNING, COMMITTED, PUBLISHED, TRIED -> null;
             case FAILED -> run.result().error();
-            case VOID -> "An operator made it void after its commit, and it billed nothing. " + numbersOfVoid(run);
+            case VOID ->
+                "An operator made it void after its commit, and it billed nothing. "
+                        + run.result().describeKeptNumbers();
         };
-    }
-
-    private static String numbersOfVoid(Run run) {
-        return run.result().drawn().isEmpty()
-                ? "It has used no numbers."
-                : run.result().drawn().entrySet().stream()
-                        .map(drawn -> "%s %d to %d"
-                                .formatted(
-                                        drawn.getKey(),
-                                        drawn.getValue().first(),
-                                        drawn.getValue().last()))
-                        .collect(Collectors.joining(", ", "Numbers that may have been seen, and stay unused: ", "."));
     }
 
     /** It names what holds the run before it up, if that is the warehouse or an operator. */

@@ -92,7 +92,7 @@ public record Submission(String key, PipelineRequest request, Instant time, long
     }
 
     Terms terms() {
-        Terms terms = Terms.of(Priority.parse(request.priority()));
+        Terms terms = Terms.of(Priority.parse(request.priority())).after(request.lastSeen());
         return request.dryRun() ? terms.asTrialAt(time.toEpochMilli(), null) : terms;
     }
 
