@@ -106,8 +106,7 @@ final class ReferenceCommand implements Callable<Integer> {
                 pipeline.zone(),
                 this::plan)) {
             input.readTablesAsIn(
-                    snapshotsOf == null
-                            ? List.of()
+                    snapshotsOf == null ? Optional.empty()
                             : EarlierInput.of(
                                     view.orElseThrow(() -> new ReckonException(
                                             ReckonException.Kind.USAGE,

@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.plan.night.InputRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,9 +95,9 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         copies = Files.createTempDirectory(Files.createDirectories(out).toRealPath(), ".input-");
     }
 
-    /** @param paths those that a run has pinned. Other tables are read as they are now. */
-    void readTablesAsIn(Collection<String> paths) {
-        catalog.readTablesWith(new IcebergTables(() -> paths));
+    /** @param earlier what a run has pinned. Other tables are read as they are now. */
+    void readTablesAsIn(Optional<InputRecord> earlier) {
+catalog.readTablesWith(new IcebergTables(() -> earlier));
     }
 
     /** Refuses what admission would, for its input's sake. Of a pipeline that cannot be bound, the reference run is the judge. */

@@ -1,5 +1,6 @@
 package reckon.acceptance.lake;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -8,10 +9,11 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import reckon.plan.Json;
 
-/** Stands in for a lake's REST catalog, which has the one table {@code raw.depots.events}. */
+/** Stands in for a lake's REST catalog, which has the table {@code raw.depots.events} and those that are registered. */
 final class LakeCatalog implements AutoCloseable {
     private final HttpServer server;
-    volatile String metadataLocation = "";
+    private final Map<String, Map<String, String>> others = new ConcurrentHashMap<>();
+volatile String metadataLocation = "";
 
     LakeCatalog() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
@@ -32,7 +34,7 @@ final class LakeCatalog implements AutoCloseable {
                 case "/v1/config?warehouse=main" -> Map.of("defaults", Map.of(), "overrides", Map.of("prefix", "p"));
                 case "/v1/p/namespaces/raw%1Fdepots/tables/events?snapshots=refs" ->
                     Map.of("metadata-location", metadataLocation);
-                default -> Map.of();
+                default -> others.getOrDefault(request.getRequestURI().getPath(), Map.of());
             };
             byte[] body = Json.TEXT.writeValueAsBytes(answer);
             boolean isKnown = "Bearer secret".equals(request.getRequestHeaders().getFirst("Authorization"));
@@ -45,4 +47,8 @@ final class LakeCatalog implements AutoCloseable {
     public void close() {
         server.stop(0);
     }
+
+void register(String table, Object file) { others.put("/v1/p/namespaces/raw/tables/" + table, Map.of("metadata-location", file.toString())); }
+
+void drop(String table) { others.remove("/v1/p/namespaces/raw/tables/" + table); }
 }

@@ -1,5 +1,9 @@
 package reckon.acceptance.lake;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 import static reckon.acceptance.lake.ScanCases.spark;
@@ -115,8 +119,10 @@ abstract class PinnedSnapshotCases {
                 .containsExactly("1");
         assertThat(ids("empty", scan.formatted("'db/managed/metadata/00001-a.metadata.json'")))
                 .isEmpty();
-        Map.of(
-                        "'db/managed'", "Only its catalog knows",
+        Files.writeString(metadata.resolve("version-hint.text"), "00003-a");
+assertThat(ids("hinted", scan.formatted("'db/managed'"))).containsExactly("1", "2");
+Files.writeString(metadata.resolve("version-hint.text"), "00002-a");
+Map.of("'db/managed'", "Only its catalog knows",
                         "'db'", "is no Iceberg table",
                         "'db/managed', version = 1", "has no option version",
                         "'raw.other', catalog = 'lake'", "HTTP 404",
@@ -127,4 +133,28 @@ abstract class PinnedSnapshotCases {
                                 .err())
                         .contains(cause));
     }
+
+@Test void twoTablesOfOneFolderStayApartAndARepeatAsksNoCatalog() {
+spark("twins", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1); INSERT OVERWRITE @ VALUES (2)");
+LAKE.rest.register("elder", LAKE.tables().resolve("db/twins/metadata/v2.metadata.json"));
+LAKE.rest.register("younger", LAKE.tables().resolve("db/twins/metadata/v3.metadata.json"));
+String sql = "CREATE TABLE t AS FROM iceberg_scan('raw.elder', catalog = 'lake')" + " UNION ALL FROM iceberg_scan('raw.younger', catalog = 'lake')";
+assertThat(ids("twins", sql)).containsExactly("1", "2");
+LAKE.rest.drop("elder");
+assertThat(ids("twins", sql)).containsExactly("1", "2"); }
+
+@Test void aFilterOnASnapshotMeansTheColumnThatHadTheNameThen() {
+spark("swapped", "CREATE TABLE @ AS SELECT 1 AS id, 2 AS code; ALTER TABLE @ DROP COLUMN id;" + " ALTER TABLE @ RENAME COLUMN code TO id");
+String ref = LAKE.readers.spark("SELECT snapshot_id FROM lake.db.swapped.refs").getFirst();
+String sql = "CREATE TABLE t AS SELECT id FROM iceberg_scan('db/swapped', snapshot_from_id = %s) WHERE id = 1".formatted(Json.TEXT.readTree(ref).path("snapshot_id"));
+assertThat(ids("swapped", sql)).containsExactly("1"); }
+
+@Test void anImportedFileHasItsPartitionsValueWhateverItsBoundsSay() throws IOException, SQLException {
+Path files = LAKE.tables().resolve("exported");
+Path file = Files.createDirectories(files.resolve("depot=ulm")).resolve("a.parquet");
+try (Connection database = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = database.createStatement()) {
+statement.execute("COPY (SELECT 'ULM' AS depot, '2027-01-04'::TIMESTAMP_MS AS seen) TO '" + file + "'"); }
+spark("exported", "CREATE TABLE @ (depot STRING, seen TIMESTAMP_NTZ) PARTITIONED BY (depot);" + " CALL lake.system.add_files('db.exported', '`parquet`.`" + files + "`')");
+String sql = "CREATE TABLE t AS SELECT depot FROM iceberg_scan('db/exported')" + " WHERE depot = 'ulm' AND seen > TIMESTAMP '2027-01-03 00:00:00'";
+assertThat(ids("exported", sql)).containsExactly("ulm"); }
 }

@@ -1,5 +1,6 @@
 package reckon.iceberg.scan;
 
+import org.apache.iceberg.types.Types.NestedField;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import static org.apache.iceberg.expressions.Expressions.and;
@@ -58,8 +59,8 @@ record FileFilter(Schema schema) {
 
     /** Whether the table holds its values just as plans do. */
     private boolean isPlain(Column column) {
-        TypeID type = schema.asStruct().field(column.name()).type().typeId();
-        return switch (type) {
+        NestedField field = schema.asStruct().field(column.name());
+return field != null && switch (field.type().typeId()) {
             case BOOLEAN, INTEGER, LONG, DECIMAL, DATE, TIMESTAMP, STRING -> true;
             default -> false;
         };

@@ -1,5 +1,8 @@
 package reckon.iceberg.scan;
 
+import java.util.Locale;
+import java.util.Objects;
+import reckon.plan.night.InputRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
@@ -30,11 +33,11 @@ public final class IcebergTables implements Tables {
     /** Without a catalog, a commit is the creation of the file with the next such name. */
     private static final Pattern SELF_COMMITTED = Pattern.compile("(?s).*/v[0-9]+(\\.gz)?\\.metadata\\.json");
 
-    private final Supplier<Collection<String>> earlierInput;
-    private final Map<String, String> byFolder = new HashMap<>();
+    private final Supplier<Optional<InputRecord>> earlierInput;
+private final Map<String, String> byName = new HashMap<>();
 
-    /** @param earlierInput the paths that the run has pinned before, if it has. Its tables stay as they were then. */
-    public IcebergTables(Supplier<Collection<String>> earlierInput) {
+/** @param earlierInput what the run has pinned before, if it has. Its tables stay as they were then. */
+public IcebergTables(Supplier<Optional<InputRecord>> earlierInput) {
         this.earlierInput = earlierInput;
     }
 
@@ -47,22 +50,19 @@ public final class IcebergTables implements Tables {
             }
         }
         String catalog = options.get(CATALOG);
-        String file = catalog != null
-                ? asBefore(Locations.under(
-                        store.root(),
-                        RemoteCatalog.named(catalog, System.getenv()).metadataOf(name)))
-                : name.endsWith(SUFFIX) ? name : asBefore(currentIn(name, store));
-        return TableSnapshot.read(store, file, options.get(SNAPSHOT));
-    }
+String key = (catalog == null ? "" : catalog.toLowerCase(Locale.ROOT)) + ":" + name;
+String file = byName.computeIfAbsent(key, _ -> catalog == null && name.endsWith(SUFFIX) ? name : asBefore(key, () -> catalog == null ? currentIn(name, store) : Locations.under(store.root(), RemoteCatalog.named(catalog, System.getenv()).metadataOf(name))));
+return TableSnapshot.read(store, key, file, options.get(SNAPSHOT));
+}
 
-    private String asBefore(String current) {
-        return byFolder.computeIfAbsent(
-                Locations.folderOf(current),
-                folder -> latest(earlierInput.get().stream()
-                                .filter(path -> path.endsWith(SUFFIX)
-                                        && Locations.folderOf(path).equals(folder)))
-                        .orElse(current));
-    }
+private String asBefore(String key, Supplier<String> current) {
+InputRecord earlier = earlierInput.get().orElse(null);
+if (earlier == null) { return current.get(); }
+if (!earlier.tables().isEmpty()) { return Objects.requireNonNullElseGet(earlier.tables().get(key), current); }
+// A run with a record of format 1 read one metadata file for each folder.
+String now = current.get();
+return latest(earlier.files().stream().map(InputRecord.File::path).filter(path -> path.endsWith(SUFFIX) && Locations.folderOf(path).equals(Locations.folderOf(now)))).orElse(now);
+}
 
     private static String currentIn(String table, TableStore store) {
         String folder = table + "/metadata";
@@ -83,6 +83,8 @@ public final class IcebergTables implements Tables {
         String hinted = all.contains(hint) ? folder + "/" + new String(store.read(hint), UTF_8).strip() : "";
         return Stream.of(hinted, hinted + SUFFIX)
                 .filter(versions::contains)
+// No catalog keeps the hint up to date, so it counts only while no other file could be current.
+.filter(file -> versions.stream().allMatch(other -> other.equals(file) || versionOf(other) < versionOf(file)))
                 .findFirst()
                 .orElseThrow(() -> unknown(table));
     }
@@ -96,9 +98,7 @@ public final class IcebergTables implements Tables {
     }
 
     private static Optional<String> latest(Stream<String> paths) {
-        return paths.max(Comparator.comparingLong(path -> {
-            Matcher version = VERSION.matcher(path);
-            return version.matches() ? Long.parseLong(version.group(1)) : -1;
-        }));
-    }
+        return paths.max(Comparator.comparingLong(IcebergTables::versionOf)); }
+
+private static long versionOf(String path) { Matcher version = VERSION.matcher(path); return version.matches() ? Long.parseLong(version.group(1)) : -1; }
 }

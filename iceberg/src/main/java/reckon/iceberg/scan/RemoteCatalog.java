@@ -1,5 +1,9 @@
 package reckon.iceberg.scan;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
@@ -79,11 +83,11 @@ final class RemoteCatalog {
 
     private JsonNode get(HttpClient client, String path) throws IOException, InterruptedException {
         HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(uri + "/v1/" + path)).timeout(TIMEOUT);
+                HttpRequest.newBuilder(URI.create(uri + "/v1/" + path));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
-        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        HttpResponse<String> response = exchange(client, request.build());
         int status = response.statusCode();
         if (status != 200) {
             String body = response.body()
@@ -95,7 +99,16 @@ final class RemoteCatalog {
         return Json.TEXT.readTree(response.body());
     }
 
-    private static String encode(String text) {
+    /** A request's own time-out would end with the headers. */
+private HttpResponse<String> exchange(HttpClient client, HttpRequest request) throws IOException, InterruptedException {
+Future<HttpResponse<String>> answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+try { return answer.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS); }
+catch (ExecutionException e) { throw e.getCause() instanceof IOException cause ? cause : new IOException(e); }
+catch (TimeoutException e) { throw new ReckonException(TRANSIENT, "The catalog '%s' gave no whole answer in %d s.".formatted(name, TIMEOUT.toSeconds()), e); }
+finally { answer.cancel(true); }
+}
+
+private static String encode(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

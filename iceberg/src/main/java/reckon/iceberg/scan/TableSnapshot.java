@@ -1,5 +1,13 @@
 package reckon.iceberg.scan;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Projections;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
@@ -37,7 +45,7 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** One snapshot, whose files and their deletes Iceberg's library chooses. */
-record TableSnapshot(String metadataFile, List<TableField> fields, TableScan scan, Locations locations)
+record TableSnapshot(String name, String metadataFile, List<TableField> fields, TableScan scan, Locations locations)
         implements Tables.Snapshot {
     private static final int LATEST_FORMAT = 3;
 
@@ -59,7 +67,7 @@ record TableSnapshot(String metadataFile, List<TableField> fields, TableScan sca
     }
 
     /** @param id of the snapshot, or null for the file's current one */
-    static TableSnapshot read(TableStore store, String file, @Nullable String id) {
+    static TableSnapshot read(TableStore store, String name, String file, @Nullable String id) {
         return naming(file, () -> {
             TableMetadata metadata = TableMetadataParser.read(new InMemoryInputFile(file, store.read(file)));
             if (metadata.formatVersion() > LATEST_FORMAT) {
@@ -77,7 +85,7 @@ record TableSnapshot(String metadataFile, List<TableField> fields, TableScan sca
                             new StaticTableOperations(metadata, new Input(store, locations), null), file, _ -> {})
                     .newScan();
             TableScan scan = id == null ? current : current.useSnapshot(idOf(metadata, id));
-            return new TableSnapshot(file, TableColumns.of(scan.schema(), metadata), scan, locations);
+            return new TableSnapshot(name, file, TableColumns.of(scan.schema(), metadata), scan, locations);
         });
     }
 
@@ -96,21 +104,32 @@ record TableSnapshot(String metadataFile, List<TableField> fields, TableScan sca
     public List<TableFile> files(Expr filter) {
         return naming(metadataFile, () -> {
             List<TableFile> files = new ArrayList<>();
-            try (CloseableIterable<FileScanTask> tasks =
-                    scan.filter(FileFilter.of(filter, scan.schema())).planFiles()) {
-                tasks.forEach(task -> files.add(fileOf(task)));
-            }
+            Expression wanted = FileFilter.of(filter, unchangedColumns());
+// An imported file's bounds may be in another unit, or of a column that its partition overrides.
+boolean hasImports = scan.table().properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING);
+Map<Integer, Evaluator> partitions = new HashMap<>();
+try (CloseableIterable<FileScanTask> tasks = (hasImports ? scan : scan.filter(wanted)).planFiles()) {
+for (FileScanTask task : tasks) {
+if (!hasImports || partitions.computeIfAbsent(task.spec().specId(), _ -> new Evaluator(task.spec().partitionType(), Projections.inclusive(task.spec()).project(wanted))).eval(task.partition())) { files.add(fileOf(task)); }
+} }
             return files;
         });
     }
 
-    private TableFile fileOf(FileScanTask task) {
+    /** The library may bind a filter's names to the newest schema, so only those count that mean the same there. */
+private Schema unchangedColumns() {
+return new Schema(Lists.filter(scan.schema().columns(), column -> {
+NestedField now = scan.table().schema().asStruct().field(column.name());
+return now != null && now.fieldId() == column.fieldId() && now.type().equals(column.type());
+})); }
+
+private TableFile fileOf(FileScanTask task) {
         DataFile file = task.file();
         return new TableFile(
                 pathOf(file),
                 file.fileSizeInBytes(),
                 file.recordCount(),
-                TableColumns.fallbacks(scan.schema(), task),
+                TableColumns.fallbacks(scan.schema(), task), Set.copyOf(task.spec().identitySourceIds()),
                 Lists.map(task.deletes(), deletes -> deletesOf(deletes, file)));
     }
 

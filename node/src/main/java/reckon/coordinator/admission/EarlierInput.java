@@ -20,18 +20,20 @@ public final class EarlierInput {
 
     /** None if the key has no run, or one without a plan. */
     public static Collection<String> of(Majority majority, Records records, @Nullable String key) {
+return recordOf(majority, records, key).map(record -> Lists.map(record.files(), InputRecord.File::path)).orElse(List.of());
+}
+
+public static Optional<InputRecord> recordOf(Majority majority, Records records, @Nullable String key) {
         Optional<Execution> open = majority.read(view -> Optional.ofNullable(key)
                 .flatMap(view::unfailedRun)
                 .filter(run -> run.state().isUndecided() && !Unplanned.is(run))
                 .flatMap(run -> view.execution(run.id())));
         if (open.isPresent()) {
-            return InputRecord.pinnedFiles(
-                            AdmittedPlan.decode(open.get().plan()).stages().sources())
-                    .keySet();
+            AdmittedPlan plan = AdmittedPlan.decode(open.get().plan());
+return Optional.of(InputRecord.of(plan.request().root(), plan.stages().sources(), List.of()));
         }
         return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find))
-                .map(run -> recorded(records, run))
-                .orElse(List.of());
+                .flatMap(run -> InputVersions.storedRecordOf(records, run));
     }
 
     /** A filter on the clock chooses among a table's files, so a repeat is planned for its run's time. */
@@ -41,18 +43,12 @@ public final class EarlierInput {
     }
 
     /** For a reader without a ledger. */
-    public static Collection<String> of(PublishedView published, String key) {
+    public static Optional<InputRecord> of(PublishedView published, String key) {
         Run run = published
                 .runs()
                 .find(key)
                 .orElseThrow(() -> new ReckonException(
                         ReckonException.Kind.USAGE, "No run is published under key '" + key + "'."));
-        return recorded(published.warehouse().records(), run);
-    }
-
-    private static List<String> recorded(Records records, Run run) {
-        return InputVersions.storedRecordOf(records, run)
-                .map(record -> Lists.map(record.files(), InputRecord.File::path))
-                .orElse(List.of());
+        return InputVersions.storedRecordOf(published.warehouse().records(), run);
     }
 }

@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import java.util.Optional;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PublishedView published,
             PlanOptions.Cluster cluster,
             Function<Planning, T> work) {
-        catalog.readTablesWith(new IcebergTables(List::of));
+        catalog.readTablesWith(new IcebergTables(Optional::empty));
         return with(
                 request,
                 now,

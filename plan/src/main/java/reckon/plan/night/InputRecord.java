@@ -1,5 +1,6 @@
 package reckon.plan.night;
 
+import java.util.Objects;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
@@ -18,9 +19,17 @@ import reckon.plan.StoredFormat;
  *
  * @param root the folder or address that the paths were under
  * @param files sorted by path
+ * @param tables the metadata file of each Iceberg table, by what the pipeline names. Format 1 has none.
  */
-public record InputRecord(String root, List<File> files) {
-    private static final StoredFormat FORMAT = new StoredFormat(1);
+public record InputRecord(String root, List<File> files, SortedMap<String, String> tables) {
+/** Begins the key under which a source's dialect has its entry of {@link #tables}. */
+public static final String TABLE = "metadata of ";
+
+private static final StoredFormat FORMAT = new StoredFormat(2, 1);
+
+public InputRecord { tables = Objects.requireNonNullElseGet(tables, TreeMap::new); }
+
+public InputRecord(String root, List<File> files) { this(root, files, new TreeMap<>()); }
 
     /** @param reads none if no task had to open it */
     public record File(String path, long bytes, String fingerprint, List<FileRead> reads) {}
@@ -28,15 +37,15 @@ public record InputRecord(String root, List<File> files) {
     public static InputRecord of(String root, List<Source> sources, List<Scanned> scans) {
         Map<String, List<FileRead>> reads =
                 scans.stream().flatMap(scan -> scan.reads().stream()).collect(groupingBy(FileRead::path));
-        return new InputRecord(
-                root,
-                filesOf(sources).stream()
+        SortedMap<String, String> tables = new TreeMap<>();
+sources.forEach(source -> source.dialect().forEach((key, file) -> { if (key.startsWith(TABLE)) { tables.put(key.substring(TABLE.length()), file); } }));
+return new InputRecord(root, filesOf(sources).stream()
                         .map(file -> new File(
                                 file.path(),
                                 file.bytes(),
                                 file.fingerprint(),
                                 reads.getOrDefault(file.path(), List.of())))
-                        .toList());
+                        .toList(), tables);
     }
 
     /** What this and another execution of one plan have read together. */
@@ -50,7 +59,7 @@ public record InputRecord(String root, List<File> files) {
                                 file.path(),
                                 file.bytes(),
                                 file.fingerprint(),
-                                Lists.join(file.reads(), theirs.getOrDefault(file.path(), List.of())))));
+                                Lists.join(file.reads(), theirs.getOrDefault(file.path(), List.of())))), tables);
     }
 
     /** By path. Tables of earlier runs are no part of the input. */

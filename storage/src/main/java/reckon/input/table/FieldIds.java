@@ -27,8 +27,7 @@ public final class FieldIds {
 
     /** @param path of one of the files with this layout */
     static Layout resolve(Layout stored, List<TableField> table, String path) {
-        boolean hasIds =
-                stored.fields().stream().anyMatch(column -> !column.ids().isEmpty());
+        boolean hasIds = areIn(stored);
         if (!hasIds && table.stream().allMatch(field -> field.mappedNames().isEmpty())) {
             throw new ReckonException(
                     DATA,
@@ -52,7 +51,9 @@ public final class FieldIds {
         return new Layout(columns, stored.options(), null);
     }
 
-    private static int fieldsIn(Type type) {
+    static boolean areIn(Layout stored) { return stored.fields().stream().anyMatch(column -> !column.ids().isEmpty()); }
+
+private static int fieldsIn(Type type) {
         return 1 + type.children().stream().mapToInt(FieldIds::fieldsIn).sum();
     }
 

@@ -1,5 +1,6 @@
 package reckon.input.table;
 
+import java.util.Set;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,10 @@ import reckon.parquet.ByteRange;
  * A Parquet file of a table's rows.
  *
  * @param fallbacks by their names, SQL for those columns that are not NULL if the file lacks them
+ * @param partitionFields the ids of the columns whose value is that of its partition
  */
 public record TableFile(
-        String path, long bytes, long rows, SortedMap<String, String> fallbacks, List<Deletes> deletes) {
+        String path, long bytes, long rows, SortedMap<String, String> fallbacks, Set<Integer> partitionFields, List<Deletes> deletes) {
     /**
      * A file with the positions of deleted rows.
      *

@@ -1,5 +1,8 @@
 package reckon.input.table;
 
+import java.util.Set;
+import java.util.HashSet;
+import reckon.plan.night.InputRecord;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
@@ -83,21 +86,24 @@ public final class TableSource {
         List<AgreedFile> found = AgreedFile.of(List.of(survey), List.of());
         AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true);
         List<AgreedFile> files = new ArrayList<>(withoutRows(listed));
-        IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
+        Set<String> imported = new HashSet<>();
+IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
         for (AgreedFile stored : found) {
             PinnedFile file = stored.file();
             TableFile expected = Objects.requireNonNull(listed.get(file.path()));
             require(file.path(), file.bytes(), expected.bytes(), "bytes");
             require(file.path(), file.rows(), expected.rows(), "rows");
-            Layout layout = resolved.computeIfAbsent(stored.layout(), own -> resolve(own, file.path()));
+            if (!FieldIds.areIn(stored.layout())) { imported.add(file.path()); }
+Layout layout = resolved.computeIfAbsent(stored.layout(), own -> resolve(own, file.path()));
             files.add(new AgreedFile(file, stored.times(), stored.origin(), layout));
         }
         files.sort(Comparator.comparing(file -> file.file().path()));
         SortedMap<String, String> dialect = Pins.dialectOf(files, new ReadOptions(data, database), false);
-        for (int index = 0; index < files.size(); index++) {
+        dialect.put(InputRecord.TABLE + snapshot.name(), snapshot.metadataFile());
+for (int index = 0; index < files.size(); index++) {
             TableFile file = listed.get(files.get(index).file().path());
             Extras extras =
-                    file == null ? Extras.NONE : extrasOf(file, files.get(index).layout());
+                    file == null ? Extras.NONE : extrasOf(file, files.get(index).layout(), imported.contains(file.path()));
             if (!extras.equals(Extras.NONE)) {
                 dialect.put(EXTRAS + index, Json.TEXT.writeValueAsString(extras));
             }
@@ -128,14 +134,17 @@ public final class TableSource {
         }
     }
 
-    private static Extras extrasOf(TableFile file, Layout layout) {
+    /** @param isImported whether it lacks field ids, so that its partition's values win over those that it stores */
+private Extras extrasOf(TableFile file, Layout layout, boolean isImported) {
         SortedMap<String, String> constants = new TreeMap<>();
         file.fallbacks().forEach((name, sql) -> {
             if (layout.positionOf(name) < 0) {
                 constants.put(Layout.keyOf(name), sql);
             }
         });
-        return new Extras(constants, file.deletes());
+        for (TableField field : snapshot.fields()) { if (isImported && file.partitionFields().contains(field.id())) {
+constants.put(Layout.keyOf(field.name()), file.fallbacks().getOrDefault(field.name(), "CAST(NULL AS " + field.type().sql() + ")")); } }
+return new Extras(constants, file.deletes());
     }
 
     private Map<String, Long> bytesByColumn(Survey survey) {

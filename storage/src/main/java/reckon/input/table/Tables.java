@@ -8,7 +8,10 @@ import reckon.plan.Expr;
 public interface Tables {
     /** One version of a table. */
     interface Snapshot {
-        /** The file that settles which version it is. */
+        /** What the pipeline calls the table, with its catalog. */
+String name();
+
+/** The file that settles which version it is. */
         String metadataFile();
 
         List<TableField> fields();
