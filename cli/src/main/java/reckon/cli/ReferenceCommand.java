@@ -106,7 +106,8 @@ final class ReferenceCommand implements Callable<Integer> {
                 pipeline.zone(),
                 this::plan)) {
             input.readTablesAsIn(
-                    snapshotsOf == null ? Optional.empty()
+                    snapshotsOf == null
+                            ? Optional.empty()
                             : EarlierInput.of(
                                     view.orElseThrow(() -> new ReckonException(
                                             ReckonException.Kind.USAGE,

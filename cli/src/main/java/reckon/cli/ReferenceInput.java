@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.plan.night.InputRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +9,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +43,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.night.InputRecord;
 import reckon.planner.rewrite.column.ReadFields;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
@@ -97,7 +96,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
 
     /** @param earlier what a run has pinned. Other tables are read as they are now. */
     void readTablesAsIn(Optional<InputRecord> earlier) {
-catalog.readTablesWith(new IcebergTables(() -> earlier));
+        catalog.readTablesWith(new IcebergTables(() -> earlier));
     }
 
     /** Refuses what admission would, for its input's sake. Of a pipeline that cannot be bound, the reference run is the judge. */

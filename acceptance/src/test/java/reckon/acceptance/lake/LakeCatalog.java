@@ -1,19 +1,19 @@
 package reckon.acceptance.lake;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import reckon.plan.Json;
 
 /** Stands in for a lake's REST catalog, which has the table {@code raw.depots.events} and those that are registered. */
 final class LakeCatalog implements AutoCloseable {
     private final HttpServer server;
     private final Map<String, Map<String, String>> others = new ConcurrentHashMap<>();
-volatile String metadataLocation = "";
+    volatile String metadataLocation = "";
 
     LakeCatalog() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
@@ -48,7 +48,11 @@ volatile String metadataLocation = "";
         server.stop(0);
     }
 
-void register(String table, Object file) { others.put("/v1/p/namespaces/raw/tables/" + table, Map.of("metadata-location", file.toString())); }
+    void register(String table, Object file) {
+        others.put("/v1/p/namespaces/raw/tables/" + table, Map.of("metadata-location", file.toString()));
+    }
 
-void drop(String table) { others.remove("/v1/p/namespaces/raw/tables/" + table); }
+    void drop(String table) {
+        others.remove("/v1/p/namespaces/raw/tables/" + table);
+    }
 }

@@ -1,9 +1,5 @@
 package reckon.acceptance.lake;
 
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 import static reckon.acceptance.lake.ScanCases.spark;
@@ -11,6 +7,10 @@ import static reckon.acceptance.lake.ScanCases.spark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -120,13 +120,19 @@ abstract class PinnedSnapshotCases {
         assertThat(ids("empty", scan.formatted("'db/managed/metadata/00001-a.metadata.json'")))
                 .isEmpty();
         Files.writeString(metadata.resolve("version-hint.text"), "00003-a");
-assertThat(ids("hinted", scan.formatted("'db/managed'"))).containsExactly("1", "2");
-Files.writeString(metadata.resolve("version-hint.text"), "00002-a");
-Map.of("'db/managed'", "Only its catalog knows",
-                        "'db'", "is no Iceberg table",
-                        "'db/managed', version = 1", "has no option version",
-                        "'raw.other', catalog = 'lake'", "HTTP 404",
-                        "'raw.depots.events', catalog = 'pond'", "RECKON_CATALOG_POND_URI")
+        assertThat(ids("hinted", scan.formatted("'db/managed'"))).containsExactly("1", "2");
+        Files.writeString(metadata.resolve("version-hint.text"), "00002-a");
+        Map.of(
+                        "'db/managed'",
+                        "Only its catalog knows",
+                        "'db'",
+                        "is no Iceberg table",
+                        "'db/managed', version = 1",
+                        "has no option version",
+                        "'raw.other', catalog = 'lake'",
+                        "HTTP 404",
+                        "'raw.depots.events', catalog = 'pond'",
+                        "RECKON_CATALOG_POND_URI")
                 .forEach((arguments, cause) -> assertThat(LAKE.folder
                                 .run("unknown", scan.formatted(arguments), LAKE.tables())
                                 .expect(2)
@@ -134,27 +140,46 @@ Map.of("'db/managed'", "Only its catalog knows",
                         .contains(cause));
     }
 
-@Test void twoTablesOfOneFolderStayApartAndARepeatAsksNoCatalog() {
-spark("twins", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1); INSERT OVERWRITE @ VALUES (2)");
-LAKE.rest.register("elder", LAKE.tables().resolve("db/twins/metadata/v2.metadata.json"));
-LAKE.rest.register("younger", LAKE.tables().resolve("db/twins/metadata/v3.metadata.json"));
-String sql = "CREATE TABLE t AS FROM iceberg_scan('raw.elder', catalog = 'lake')" + " UNION ALL FROM iceberg_scan('raw.younger', catalog = 'lake')";
-assertThat(ids("twins", sql)).containsExactly("1", "2");
-LAKE.rest.drop("elder");
-assertThat(ids("twins", sql)).containsExactly("1", "2"); }
+    @Test
+    void twoTablesOfOneFolderStayApartAndARepeatAsksNoCatalog() {
+        spark("twins", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1); INSERT OVERWRITE @ VALUES (2)");
+        LAKE.rest.register("elder", LAKE.tables().resolve("db/twins/metadata/v2.metadata.json"));
+        LAKE.rest.register("younger", LAKE.tables().resolve("db/twins/metadata/v3.metadata.json"));
+        String sql = "CREATE TABLE t AS FROM iceberg_scan('raw.elder', catalog = 'lake')"
+                + " UNION ALL FROM iceberg_scan('raw.younger', catalog = 'lake')";
+        assertThat(ids("twins", sql)).containsExactly("1", "2");
+        LAKE.rest.drop("elder");
+        assertThat(ids("twins", sql)).containsExactly("1", "2");
+    }
 
-@Test void aFilterOnASnapshotMeansTheColumnThatHadTheNameThen() {
-spark("swapped", "CREATE TABLE @ AS SELECT 1 AS id, 2 AS code; ALTER TABLE @ DROP COLUMN id;" + " ALTER TABLE @ RENAME COLUMN code TO id");
-String ref = LAKE.readers.spark("SELECT snapshot_id FROM lake.db.swapped.refs").getFirst();
-String sql = "CREATE TABLE t AS SELECT id FROM iceberg_scan('db/swapped', snapshot_from_id = %s) WHERE id = 1".formatted(Json.TEXT.readTree(ref).path("snapshot_id"));
-assertThat(ids("swapped", sql)).containsExactly("1"); }
+    @Test
+    void aFilterOnASnapshotMeansTheColumnThatHadTheNameThen() {
+        spark(
+                "swapped",
+                "CREATE TABLE @ AS SELECT 1 AS id, 2 AS code; ALTER TABLE @ DROP COLUMN id;"
+                        + " ALTER TABLE @ RENAME COLUMN code TO id");
+        String ref = LAKE.readers
+                .spark("SELECT snapshot_id FROM lake.db.swapped.refs")
+                .getFirst();
+        String sql = "CREATE TABLE t AS SELECT id FROM iceberg_scan('db/swapped', snapshot_from_id = %s) WHERE id = 1"
+                .formatted(Json.TEXT.readTree(ref).path("snapshot_id"));
+        assertThat(ids("swapped", sql)).containsExactly("1");
+    }
 
-@Test void anImportedFileHasItsPartitionsValueWhateverItsBoundsSay() throws IOException, SQLException {
-Path files = LAKE.tables().resolve("exported");
-Path file = Files.createDirectories(files.resolve("depot=ulm")).resolve("a.parquet");
-try (Connection database = DriverManager.getConnection("jdbc:duckdb:"); Statement statement = database.createStatement()) {
-statement.execute("COPY (SELECT 'ULM' AS depot, '2027-01-04'::TIMESTAMP_MS AS seen) TO '" + file + "'"); }
-spark("exported", "CREATE TABLE @ (depot STRING, seen TIMESTAMP_NTZ) PARTITIONED BY (depot);" + " CALL lake.system.add_files('db.exported', '`parquet`.`" + files + "`')");
-String sql = "CREATE TABLE t AS SELECT depot FROM iceberg_scan('db/exported')" + " WHERE depot = 'ulm' AND seen > TIMESTAMP '2027-01-03 00:00:00'";
-assertThat(ids("exported", sql)).containsExactly("ulm"); }
+    @Test
+    void anImportedFileHasItsPartitionsValueWhateverItsBoundsSay() throws IOException, SQLException {
+        Path files = LAKE.tables().resolve("exported");
+        Path file = Files.createDirectories(files.resolve("depot=ulm")).resolve("a.parquet");
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("COPY (SELECT 'ULM' AS depot, '2027-01-04'::TIMESTAMP_MS AS seen) TO '" + file + "'");
+        }
+        spark(
+                "exported",
+                "CREATE TABLE @ (depot STRING, seen TIMESTAMP_NTZ) PARTITIONED BY (depot);"
+                        + " CALL lake.system.add_files('db.exported', '`parquet`.`" + files + "`')");
+        String sql = "CREATE TABLE t AS SELECT depot FROM iceberg_scan('db/exported')"
+                + " WHERE depot = 'ulm' AND seen > TIMESTAMP '2027-01-03 00:00:00'";
+        assertThat(ids("exported", sql)).containsExactly("ulm");
+    }
 }

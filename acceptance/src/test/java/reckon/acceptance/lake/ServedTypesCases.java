@@ -86,7 +86,6 @@ abstract class ServedTypesCases {
             new Change("1 AS a, 2 AS v", "1 AS v, 2 AS a", "v = 2"),
             new Change("1 AS V", "2 AS v", "v = 1"),
             new Change("(-1)::TINYINT AS v", "4294967296 AS v", "v < 4294967295"),
-            
             new Change("1.25::DECIMAL(4,2) AS v", "1e30::DECIMAL(38,2) AS v", "v = 1.25"),
             new Change("1e15::DECIMAL(18,2) AS v", "1.25::DECIMAL(4,2) AS v", "v > 10.00"),
             new Change("1 AS v, 2 AS \"sum(x.y) ü\"", "2 AS v", "v = 1"),
@@ -106,8 +105,8 @@ abstract class ServedTypesCases {
             new Refused("1.25::DECIMAL(9,2) AS v", "1.25::DECIMAL(9,4) AS v", "Cast it to DECIMAL(9,2)"),
             new Refused("1 AS v", "'1' AS v", "Cast it to INTEGER"),
             new Refused("0.1::FLOAT AS v", "0.5::DOUBLE AS v", "Cast it to FLOAT"),
-new Refused("1 AS v", "1 AS \"Δ\", 2 AS \"δ\"", "only in case"),
-new Refused("[1] AS v", "1 AS v", "Cast it to INTEGER[]"),
+            new Refused("1 AS v", "1 AS \"Δ\", 2 AS \"δ\"", "only in case"),
+            new Refused("[1] AS v", "1 AS v", "Cast it to INTEGER[]"),
             new Refused("1 AS v", "1 AS Run_Key", "Rename it"));
 
     private static Map<String, Map<String, String>> files;

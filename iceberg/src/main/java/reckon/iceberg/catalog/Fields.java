@@ -108,9 +108,18 @@ final class Fields {
     }
 
     private static List<NestedField> fieldsOf(Node parent, String prefix, List<Use> uses) {
-        for (Use use : uses) { for (List<Use> alike : Lists.grouped(childrenOf(use), child -> History.fold(child.name))) { if (alike.size() > 1) {
-throw RefusedTable.of(prefix + alike.getLast().name, use.run, "differs from " + alike.getFirst().name + " only in case", "Rename it"); } } }
-List<Use> all = uses.stream().flatMap(use -> childrenOf(use).stream()).toList();
+        for (Use use : uses) {
+            for (List<Use> alike : Lists.grouped(childrenOf(use), child -> History.fold(child.name))) {
+                if (alike.size() > 1) {
+                    throw RefusedTable.of(
+                            prefix + alike.getLast().name,
+                            use.run,
+                            "differs from " + alike.getFirst().name + " only in case",
+                            "Rename it");
+                }
+            }
+        }
+        List<Use> all = uses.stream().flatMap(use -> childrenOf(use).stream()).toList();
         return Lists.map(Lists.grouped(all, use -> History.fold(use.name)), same -> {
             String name = same.getLast().name;
             Node node = Objects.requireNonNull(parent.children.get(History.fold(name)));
@@ -150,9 +159,11 @@ List<Use> all = uses.stream().flatMap(use -> childrenOf(use).stream()).toList();
     }
 
     /** Iceberg lets a FLOAT widen, but pyiceberg rounds a filter's value to each file's type. */
-private static boolean fits(Use narrow, Use wide) {
-        if (narrow.type.isFloatingPoint()) { return narrow.type.equals(wide.type); }
-return ServedTypes.of(narrow.type)
+    private static boolean fits(Use narrow, Use wide) {
+        if (narrow.type.isFloatingPoint()) {
+            return narrow.type.equals(wide.type);
+        }
+        return ServedTypes.of(narrow.type)
                 .flatMap(from -> ServedTypes.of(wide.type).map(to -> TypeUtil.isPromotionAllowed(from, to)))
                 .orElse(narrow.type.kind() == wide.type.kind());
     }

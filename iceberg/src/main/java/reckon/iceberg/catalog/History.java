@@ -35,8 +35,11 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
      */
     record Snapshot(
             long id, @Nullable Long parentId, @Nullable String tag, String prefix) {
-/** Each version of a history adds one snapshot, and its number begins the prefix. */
-long version() { return Long.parseLong(prefix.substring(0, prefix.indexOf('-'))); } }
+        /** Each version of a history adds one snapshot, and its number begins the prefix. */
+        long version() {
+            return Long.parseLong(prefix.substring(0, prefix.indexOf('-')));
+        }
+    }
 
     /** A run, which is in the snapshots from {@code addedBy} up to, but without, {@code removedBy}. */
     record Member(String id, String key, long addedBy, long removedBy, SortedMap<String, Part> parts) {

@@ -29,9 +29,9 @@ final class ServedTable {
     private static final String NOWHERE = "file:///dev/null/read-only";
 
     /** No snapshot has this id. Readers take one without any parent for the table's first, and start there. */
-private static final long EXPIRED = 1;
+    private static final long EXPIRED = 1;
 
-private final HistoryLog log;
+    private final HistoryLog log;
     private final History history;
     private final String table;
     private final Fields fields;
@@ -73,11 +73,15 @@ private final HistoryLog log;
                 .put(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(fields.mapping()));
         addRef("main", "branch", current);
         long previous = 0;
-for (History.Snapshot snapshot : history.snapshots()) {
-if (snapshot.version() != previous + 1) {
-// A reader that asks for a time in the gap must not get the snapshot before it.
-metadata.putArray("snapshot-log"); }
-if (addIfReadable(snapshot, schema)) { previous = snapshot.version(); } }
+        for (History.Snapshot snapshot : history.snapshots()) {
+            if (snapshot.version() != previous + 1) {
+                // A reader that asks for a time in the gap must not get the snapshot before it.
+                metadata.putArray("snapshot-log");
+            }
+            if (addIfReadable(snapshot, schema)) {
+                previous = snapshot.version();
+            }
+        }
         metadata.put("current-schema-id", idOf(schema));
         // Java's readers refresh only when this changes, and Spark's lists of snapshots need a file that exists.
         return Json.TEXT
@@ -107,7 +111,10 @@ if (addIfReadable(snapshot, schema)) { previous = snapshot.version(); } }
                 .put("manifest-list", listOf(snapshot))
                 .set("summary", summaryOf(snapshot, shares));
         if (snapshot.parentId() != null) {
-            entry.put("parent-snapshot-id", snapshot.parentId()); } else if (snapshot.version() > 1) { entry.put("parent-snapshot-id", EXPIRED); }
+            entry.put("parent-snapshot-id", snapshot.parentId());
+        } else if (snapshot.version() > 1) {
+            entry.put("parent-snapshot-id", EXPIRED);
+        }
         if (snapshot.tag() != null) {
             addRef(snapshot.tag(), "tag", snapshot);
         }

@@ -1,6 +1,5 @@
 package reckon.iceberg.scan;
 
-import org.apache.iceberg.types.Types.NestedField;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import static org.apache.iceberg.expressions.Expressions.and;
@@ -15,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.DateTimeUtil;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -60,10 +59,11 @@ record FileFilter(Schema schema) {
     /** Whether the table holds its values just as plans do. */
     private boolean isPlain(Column column) {
         NestedField field = schema.asStruct().field(column.name());
-return field != null && switch (field.type().typeId()) {
-            case BOOLEAN, INTEGER, LONG, DECIMAL, DATE, TIMESTAMP, STRING -> true;
-            default -> false;
-        };
+        return field != null
+                && switch (field.type().typeId()) {
+                    case BOOLEAN, INTEGER, LONG, DECIMAL, DATE, TIMESTAMP, STRING -> true;
+                    default -> false;
+                };
     }
 
     private Expression compare(Comparison comparison, Expr operand, Object value) {

@@ -1,16 +1,14 @@
 package reckon.iceberg.scan;
 
-import java.util.Locale;
-import java.util.Objects;
-import reckon.plan.night.InputRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -22,6 +20,7 @@ import reckon.input.table.Tables;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
+import reckon.plan.night.InputRecord;
 
 /** Finds the metadata file of each table for one admission. A table that is named twice gets the same one. */
 public final class IcebergTables implements Tables {
@@ -34,10 +33,10 @@ public final class IcebergTables implements Tables {
     private static final Pattern SELF_COMMITTED = Pattern.compile("(?s).*/v[0-9]+(\\.gz)?\\.metadata\\.json");
 
     private final Supplier<Optional<InputRecord>> earlierInput;
-private final Map<String, String> byName = new HashMap<>();
+    private final Map<String, String> byName = new HashMap<>();
 
-/** @param earlierInput what the run has pinned before, if it has. Its tables stay as they were then. */
-public IcebergTables(Supplier<Optional<InputRecord>> earlierInput) {
+    /** @param earlierInput what the run has pinned before, if it has. Its tables stay as they were then. */
+    public IcebergTables(Supplier<Optional<InputRecord>> earlierInput) {
         this.earlierInput = earlierInput;
     }
 
@@ -50,19 +49,38 @@ public IcebergTables(Supplier<Optional<InputRecord>> earlierInput) {
             }
         }
         String catalog = options.get(CATALOG);
-String key = (catalog == null ? "" : catalog.toLowerCase(Locale.ROOT)) + ":" + name;
-String file = byName.computeIfAbsent(key, _ -> catalog == null && name.endsWith(SUFFIX) ? name : asBefore(key, () -> catalog == null ? currentIn(name, store) : Locations.under(store.root(), RemoteCatalog.named(catalog, System.getenv()).metadataOf(name))));
-return TableSnapshot.read(store, key, file, options.get(SNAPSHOT));
-}
+        String key = (catalog == null ? "" : catalog.toLowerCase(Locale.ROOT)) + ":" + name;
+        String file = byName.computeIfAbsent(
+                key,
+                _ -> catalog == null && name.endsWith(SUFFIX)
+                        ? name
+                        : asBefore(
+                                key,
+                                () -> catalog == null
+                                        ? currentIn(name, store)
+                                        : Locations.under(
+                                                store.root(),
+                                                RemoteCatalog.named(catalog, System.getenv())
+                                                        .metadataOf(name))));
+        return TableSnapshot.read(store, key, file, options.get(SNAPSHOT));
+    }
 
-private String asBefore(String key, Supplier<String> current) {
-InputRecord earlier = earlierInput.get().orElse(null);
-if (earlier == null) { return current.get(); }
-if (!earlier.tables().isEmpty()) { return Objects.requireNonNullElseGet(earlier.tables().get(key), current); }
-// A run with a record of format 1 read one metadata file for each folder.
-String now = current.get();
-return latest(earlier.files().stream().map(InputRecord.File::path).filter(path -> path.endsWith(SUFFIX) && Locations.folderOf(path).equals(Locations.folderOf(now)))).orElse(now);
-}
+    private String asBefore(String key, Supplier<String> current) {
+        InputRecord earlier = earlierInput.get().orElse(null);
+        if (earlier == null) {
+            return current.get();
+        }
+        if (!earlier.tables().isEmpty()) {
+            return Objects.requireNonNullElseGet(earlier.tables().get(key), current);
+        }
+        // A run with a record of format 1 read one metadata file for each folder.
+        String now = current.get();
+        return latest(earlier.files().stream()
+                        .map(InputRecord.File::path)
+                        .filter(path -> path.endsWith(SUFFIX)
+                                && Locations.folderOf(path).equals(Locations.folderOf(now))))
+                .orElse(now);
+    }
 
     private static String currentIn(String table, TableStore store) {
         String folder = table + "/metadata";
@@ -83,8 +101,9 @@ return latest(earlier.files().stream().map(InputRecord.File::path).filter(path -
         String hinted = all.contains(hint) ? folder + "/" + new String(store.read(hint), UTF_8).strip() : "";
         return Stream.of(hinted, hinted + SUFFIX)
                 .filter(versions::contains)
-// No catalog keeps the hint up to date, so it counts only while no other file could be current.
-.filter(file -> versions.stream().allMatch(other -> other.equals(file) || versionOf(other) < versionOf(file)))
+                // No catalog keeps the hint up to date, so it counts only while no other file could be current.
+                .filter(file ->
+                        versions.stream().allMatch(other -> other.equals(file) || versionOf(other) < versionOf(file)))
                 .findFirst()
                 .orElseThrow(() -> unknown(table));
     }
@@ -98,7 +117,11 @@ return latest(earlier.files().stream().map(InputRecord.File::path).filter(path -
     }
 
     private static Optional<String> latest(Stream<String> paths) {
-        return paths.max(Comparator.comparingLong(IcebergTables::versionOf)); }
+        return paths.max(Comparator.comparingLong(IcebergTables::versionOf));
+    }
 
-private static long versionOf(String path) { Matcher version = VERSION.matcher(path); return version.matches() ? Long.parseLong(version.group(1)) : -1; }
+    private static long versionOf(String path) {
+        Matcher version = VERSION.matcher(path);
+        return version.matches() ? Long.parseLong(version.group(1)) : -1;
+    }
 }

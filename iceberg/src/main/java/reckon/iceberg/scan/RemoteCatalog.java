@@ -1,9 +1,5 @@
 package reckon.iceberg.scan;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
@@ -18,6 +14,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
@@ -82,8 +82,7 @@ final class RemoteCatalog {
     }
 
     private JsonNode get(HttpClient client, String path) throws IOException, InterruptedException {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(uri + "/v1/" + path));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(uri + "/v1/" + path));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
@@ -100,15 +99,24 @@ final class RemoteCatalog {
     }
 
     /** A request's own time-out would end with the headers. */
-private HttpResponse<String> exchange(HttpClient client, HttpRequest request) throws IOException, InterruptedException {
-Future<HttpResponse<String>> answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
-try { return answer.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS); }
-catch (ExecutionException e) { throw e.getCause() instanceof IOException cause ? cause : new IOException(e); }
-catch (TimeoutException e) { throw new ReckonException(TRANSIENT, "The catalog '%s' gave no whole answer in %d s.".formatted(name, TIMEOUT.toSeconds()), e); }
-finally { answer.cancel(true); }
-}
+    private HttpResponse<String> exchange(HttpClient client, HttpRequest request)
+            throws IOException, InterruptedException {
+        Future<HttpResponse<String>> answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        try {
+            return answer.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } catch (TimeoutException e) {
+            throw new ReckonException(
+                    TRANSIENT,
+                    "The catalog '%s' gave no whole answer in %d s.".formatted(name, TIMEOUT.toSeconds()),
+                    e);
+        } finally {
+            answer.cancel(true);
+        }
+    }
 
-private static String encode(String text) {
+    private static String encode(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

@@ -1,20 +1,15 @@
 package reckon.iceberg.scan;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.expressions.Evaluator;
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Projections;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.iceberg.BaseTable;
@@ -24,16 +19,21 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 import reckon.input.table.TableField;
 import reckon.input.table.TableFile;
@@ -105,31 +105,46 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
         return naming(metadataFile, () -> {
             List<TableFile> files = new ArrayList<>();
             Expression wanted = FileFilter.of(filter, unchangedColumns());
-// An imported file's bounds may be in another unit, or of a column that its partition overrides.
-boolean hasImports = scan.table().properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING);
-Map<Integer, Evaluator> partitions = new HashMap<>();
-try (CloseableIterable<FileScanTask> tasks = (hasImports ? scan : scan.filter(wanted)).planFiles()) {
-for (FileScanTask task : tasks) {
-if (!hasImports || partitions.computeIfAbsent(task.spec().specId(), _ -> new Evaluator(task.spec().partitionType(), Projections.inclusive(task.spec()).project(wanted))).eval(task.partition())) { files.add(fileOf(task)); }
-} }
+            // An imported file's bounds may be in another unit, or of a column that its partition overrides.
+            boolean hasImports = scan.table().properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING);
+            Map<Integer, Evaluator> partitions = new HashMap<>();
+            try (CloseableIterable<FileScanTask> tasks = (hasImports ? scan : scan.filter(wanted)).planFiles()) {
+                for (FileScanTask task : tasks) {
+                    if (!hasImports
+                            || partitions
+                                    .computeIfAbsent(
+                                            task.spec().specId(),
+                                            _ -> new Evaluator(
+                                                    task.spec().partitionType(),
+                                                    Projections.inclusive(task.spec())
+                                                            .project(wanted)))
+                                    .eval(task.partition())) {
+                        files.add(fileOf(task));
+                    }
+                }
+            }
             return files;
         });
     }
 
     /** The library may bind a filter's names to the newest schema, so only those count that mean the same there. */
-private Schema unchangedColumns() {
-return new Schema(Lists.filter(scan.schema().columns(), column -> {
-NestedField now = scan.table().schema().asStruct().field(column.name());
-return now != null && now.fieldId() == column.fieldId() && now.type().equals(column.type());
-})); }
+    private Schema unchangedColumns() {
+        return new Schema(Lists.filter(scan.schema().columns(), column -> {
+            NestedField now = scan.table().schema().asStruct().field(column.name());
+            return now != null
+                    && now.fieldId() == column.fieldId()
+                    && now.type().equals(column.type());
+        }));
+    }
 
-private TableFile fileOf(FileScanTask task) {
+    private TableFile fileOf(FileScanTask task) {
         DataFile file = task.file();
         return new TableFile(
                 pathOf(file),
                 file.fileSizeInBytes(),
                 file.recordCount(),
-                TableColumns.fallbacks(scan.schema(), task), Set.copyOf(task.spec().identitySourceIds()),
+                TableColumns.fallbacks(scan.schema(), task),
+                Set.copyOf(task.spec().identitySourceIds()),
                 Lists.map(task.deletes(), deletes -> deletesOf(deletes, file)));
     }
 

@@ -270,11 +270,16 @@ class NamespacesTest {
                         .exists());
     }
 
-@Test void readersSeeEachGapInTheHistory() {
-publish("night-1", "1 AS v"); publish("night-2", "2 AS v"); books.shown.remove("night-2");
-TableMetadata replaced = publish("fix", "3 AS v");
-assertThat(replaced.snapshotLog()).hasSize(3);
-assertThat(replaced.currentSnapshot().parentId()).isNotNull().matches(id -> replaced.snapshot(id) == null);
-books.retire("night-2");
-assertThat(load(namespaces).snapshotLog().getFirst().snapshotId()).isEqualTo(replaced.currentSnapshot().snapshotId()); }
+    @Test
+    void readersSeeEachGapInTheHistory() {
+        publish("night-1", "1 AS v");
+        publish("night-2", "2 AS v");
+        books.shown.remove("night-2");
+        TableMetadata replaced = publish("fix", "3 AS v");
+        assertThat(replaced.snapshotLog()).hasSize(3);
+        assertThat(replaced.currentSnapshot().parentId()).isNotNull().matches(id -> replaced.snapshot(id) == null);
+        books.retire("night-2");
+        assertThat(load(namespaces).snapshotLog().getFirst().snapshotId())
+                .isEqualTo(replaced.currentSnapshot().snapshotId());
+    }
 }

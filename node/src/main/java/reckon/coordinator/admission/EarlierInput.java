@@ -20,17 +20,20 @@ public final class EarlierInput {
 
     /** None if the key has no run, or one without a plan. */
     public static Collection<String> of(Majority majority, Records records, @Nullable String key) {
-return recordOf(majority, records, key).map(record -> Lists.map(record.files(), InputRecord.File::path)).orElse(List.of());
-}
+        return recordOf(majority, records, key)
+                .map(record -> Lists.map(record.files(), InputRecord.File::path))
+                .orElse(List.of());
+    }
 
-public static Optional<InputRecord> recordOf(Majority majority, Records records, @Nullable String key) {
+    public static Optional<InputRecord> recordOf(Majority majority, Records records, @Nullable String key) {
         Optional<Execution> open = majority.read(view -> Optional.ofNullable(key)
                 .flatMap(view::unfailedRun)
                 .filter(run -> run.state().isUndecided() && !Unplanned.is(run))
                 .flatMap(run -> view.execution(run.id())));
         if (open.isPresent()) {
             AdmittedPlan plan = AdmittedPlan.decode(open.get().plan());
-return Optional.of(InputRecord.of(plan.request().root(), plan.stages().sources(), List.of()));
+            return Optional.of(
+                    InputRecord.of(plan.request().root(), plan.stages().sources(), List.of()));
         }
         return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find))
                 .flatMap(run -> InputVersions.storedRecordOf(records, run));

@@ -106,7 +106,8 @@ public final class ClusterPlanning {
                     : Catalog.shared(spread, request.root(), warehouse);
             narrowing.accept(catalog);
             catalog.recall(() -> EarlierInput.of(majority, records, request.usedKey()));
-            catalog.readTablesWith(new IcebergTables(() -> EarlierInput.recordOf(majority, records, request.usedKey())));
+            catalog.readTablesWith(
+                    new IcebergTables(() -> EarlierInput.recordOf(majority, records, request.usedKey())));
             catalog.remember(disputes);
             InputFiles input =
                     new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());

@@ -1,12 +1,12 @@
 package reckon.plan.night;
 
-import java.util.Objects;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -22,14 +22,18 @@ import reckon.plan.StoredFormat;
  * @param tables the metadata file of each Iceberg table, by what the pipeline names. Format 1 has none.
  */
 public record InputRecord(String root, List<File> files, SortedMap<String, String> tables) {
-/** Begins the key under which a source's dialect has its entry of {@link #tables}. */
-public static final String TABLE = "metadata of ";
+    /** Begins the key under which a source's dialect has its entry of {@link #tables}. */
+    public static final String TABLE = "metadata of ";
 
-private static final StoredFormat FORMAT = new StoredFormat(2, 1);
+    private static final StoredFormat FORMAT = new StoredFormat(2, 1);
 
-public InputRecord { tables = Objects.requireNonNullElseGet(tables, TreeMap::new); }
+    public InputRecord {
+        tables = Objects.requireNonNullElseGet(tables, TreeMap::new);
+    }
 
-public InputRecord(String root, List<File> files) { this(root, files, new TreeMap<>()); }
+    public InputRecord(String root, List<File> files) {
+        this(root, files, new TreeMap<>());
+    }
 
     /** @param reads none if no task had to open it */
     public record File(String path, long bytes, String fingerprint, List<FileRead> reads) {}
@@ -38,14 +42,21 @@ public InputRecord(String root, List<File> files) { this(root, files, new TreeMa
         Map<String, List<FileRead>> reads =
                 scans.stream().flatMap(scan -> scan.reads().stream()).collect(groupingBy(FileRead::path));
         SortedMap<String, String> tables = new TreeMap<>();
-sources.forEach(source -> source.dialect().forEach((key, file) -> { if (key.startsWith(TABLE)) { tables.put(key.substring(TABLE.length()), file); } }));
-return new InputRecord(root, filesOf(sources).stream()
+        sources.forEach(source -> source.dialect().forEach((key, file) -> {
+            if (key.startsWith(TABLE)) {
+                tables.put(key.substring(TABLE.length()), file);
+            }
+        }));
+        return new InputRecord(
+                root,
+                filesOf(sources).stream()
                         .map(file -> new File(
                                 file.path(),
                                 file.bytes(),
                                 file.fingerprint(),
                                 reads.getOrDefault(file.path(), List.of())))
-                        .toList(), tables);
+                        .toList(),
+                tables);
     }
 
     /** What this and another execution of one plan have read together. */
@@ -59,7 +70,8 @@ return new InputRecord(root, filesOf(sources).stream()
                                 file.path(),
                                 file.bytes(),
                                 file.fingerprint(),
-                                Lists.join(file.reads(), theirs.getOrDefault(file.path(), List.of())))), tables);
+                                Lists.join(file.reads(), theirs.getOrDefault(file.path(), List.of())))),
+                tables);
     }
 
     /** By path. Tables of earlier runs are no part of the input. */

@@ -51,9 +51,11 @@ public final class FieldIds {
         return new Layout(columns, stored.options(), null);
     }
 
-    static boolean areIn(Layout stored) { return stored.fields().stream().anyMatch(column -> !column.ids().isEmpty()); }
+    static boolean areIn(Layout stored) {
+        return stored.fields().stream().anyMatch(column -> !column.ids().isEmpty());
+    }
 
-private static int fieldsIn(Type type) {
+    private static int fieldsIn(Type type) {
         return 1 + type.children().stream().mapToInt(FieldIds::fieldsIn).sum();
     }
 

@@ -1,7 +1,7 @@
 package reckon.input.table;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import reckon.parquet.ByteRange;
@@ -13,7 +13,12 @@ import reckon.parquet.ByteRange;
  * @param partitionFields the ids of the columns whose value is that of its partition
  */
 public record TableFile(
-        String path, long bytes, long rows, SortedMap<String, String> fallbacks, Set<Integer> partitionFields, List<Deletes> deletes) {
+        String path,
+        long bytes,
+        long rows,
+        SortedMap<String, String> fallbacks,
+        Set<Integer> partitionFields,
+        List<Deletes> deletes) {
     /**
      * A file with the positions of deleted rows.
      *

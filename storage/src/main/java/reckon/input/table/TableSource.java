@@ -1,17 +1,16 @@
 package reckon.input.table;
 
-import java.util.Set;
-import java.util.HashSet;
-import reckon.plan.night.InputRecord;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.input.Database;
@@ -30,6 +29,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec;
+import reckon.plan.night.InputRecord;
 
 /**
  * Pins one snapshot of a table as a source of Parquet files. Its metadata file and its files of deletes are pinned too,
@@ -87,23 +87,26 @@ public final class TableSource {
         AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true);
         List<AgreedFile> files = new ArrayList<>(withoutRows(listed));
         Set<String> imported = new HashSet<>();
-IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
+        IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
         for (AgreedFile stored : found) {
             PinnedFile file = stored.file();
             TableFile expected = Objects.requireNonNull(listed.get(file.path()));
             require(file.path(), file.bytes(), expected.bytes(), "bytes");
             require(file.path(), file.rows(), expected.rows(), "rows");
-            if (!FieldIds.areIn(stored.layout())) { imported.add(file.path()); }
-Layout layout = resolved.computeIfAbsent(stored.layout(), own -> resolve(own, file.path()));
+            if (!FieldIds.areIn(stored.layout())) {
+                imported.add(file.path());
+            }
+            Layout layout = resolved.computeIfAbsent(stored.layout(), own -> resolve(own, file.path()));
             files.add(new AgreedFile(file, stored.times(), stored.origin(), layout));
         }
         files.sort(Comparator.comparing(file -> file.file().path()));
         SortedMap<String, String> dialect = Pins.dialectOf(files, new ReadOptions(data, database), false);
         dialect.put(InputRecord.TABLE + snapshot.name(), snapshot.metadataFile());
-for (int index = 0; index < files.size(); index++) {
+        for (int index = 0; index < files.size(); index++) {
             TableFile file = listed.get(files.get(index).file().path());
-            Extras extras =
-                    file == null ? Extras.NONE : extrasOf(file, files.get(index).layout(), imported.contains(file.path()));
+            Extras extras = file == null
+                    ? Extras.NONE
+                    : extrasOf(file, files.get(index).layout(), imported.contains(file.path()));
             if (!extras.equals(Extras.NONE)) {
                 dialect.put(EXTRAS + index, Json.TEXT.writeValueAsString(extras));
             }
@@ -135,16 +138,24 @@ for (int index = 0; index < files.size(); index++) {
     }
 
     /** @param isImported whether it lacks field ids, so that its partition's values win over those that it stores */
-private Extras extrasOf(TableFile file, Layout layout, boolean isImported) {
+    private Extras extrasOf(TableFile file, Layout layout, boolean isImported) {
         SortedMap<String, String> constants = new TreeMap<>();
         file.fallbacks().forEach((name, sql) -> {
             if (layout.positionOf(name) < 0) {
                 constants.put(Layout.keyOf(name), sql);
             }
         });
-        for (TableField field : snapshot.fields()) { if (isImported && file.partitionFields().contains(field.id())) {
-constants.put(Layout.keyOf(field.name()), file.fallbacks().getOrDefault(field.name(), "CAST(NULL AS " + field.type().sql() + ")")); } }
-return new Extras(constants, file.deletes());
+        for (TableField field : snapshot.fields()) {
+            if (isImported && file.partitionFields().contains(field.id())) {
+                constants.put(
+                        Layout.keyOf(field.name()),
+                        file.fallbacks()
+                                .getOrDefault(
+                                        field.name(),
+                                        "CAST(NULL AS " + field.type().sql() + ")"));
+            }
+        }
+        return new Extras(constants, file.deletes());
     }
 
     private Map<String, Long> bytesByColumn(Survey survey) {

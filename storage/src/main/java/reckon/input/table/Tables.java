@@ -9,9 +9,9 @@ public interface Tables {
     /** One version of a table. */
     interface Snapshot {
         /** What the pipeline calls the table, with its catalog. */
-String name();
+        String name();
 
-/** The file that settles which version it is. */
+        /** The file that settles which version it is. */
         String metadataFile();
 
         List<TableField> fields();
