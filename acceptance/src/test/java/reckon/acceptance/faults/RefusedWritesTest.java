@@ -84,10 +84,12 @@ class RefusedWritesTest {
     @Test
     void aRefusalThatPassesFailsNoRun() throws IOException {
         AtomicReference<String> next = new AtomicReference<>("");
+        AtomicBoolean deniesVersions = new AtomicBoolean();
         try (FaultyProxy door = new FaultyProxy(
                         "127.0.0.1",
                         LocalS3.shared().endpoint(),
                         (_, line) -> line.matches(next.getAndUpdate(pattern -> line.matches(pattern) ? "" : pattern))
+                                        || (deniesVersions.get() && line.matches(VERSIONS))
                                 ? Fault.DENY
                                 : Fault.NONE);
                 Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
@@ -96,9 +98,11 @@ class RefusedWritesTest {
             assertThat(cluster.bill("monday", "INV")).isEqualTo(1);
             assertThat(next).hasValue("");
 
-            next.set(VERSIONS);
+            // A background check lists the versions too, and a slow read is sent twice. Either would use up one denial.
+            deniesVersions.set(true);
             assertThatThrownBy(() -> cluster.submit("monday", "INV"))
                     .hasMessageContaining("has a run, which is published");
+            deniesVersions.set(false);
 
             forgetManifests(cluster);
             cluster.submit("endless", ENDLESS, Map.of());
