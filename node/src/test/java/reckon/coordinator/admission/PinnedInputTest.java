@@ -98,8 +98,8 @@ class PinnedInputTest {
     private record Machine(LocalSite site, String disk) implements RemoteSite {
         @Override
         public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {
-            return CompletableFuture.completedFuture(Optional.of(
-                    Lists.map(requests, request -> site.survey(new SurveyRequest(disk, request.spec())))));
+            return CompletableFuture.completedFuture(Optional.of(Lists.map(
+                    requests, request -> site.survey(new SurveyRequest(disk, request.spec()).keptTo(request.only())))));
         }
 
         @Override
