@@ -325,10 +325,10 @@ class EarlierRunsTest {
 
     /** @param more names of fields and their values, in turn */
     private static JsonNode submit(String key, String sql, Object... more) {
-        Map<String, String> request = new HashMap<>(
+        Map<String, Object> request = new HashMap<>(
                 Map.of("key", key, "sql", sql, "input", cluster.input().toString()));
         for (int i = 0; i < more.length; i += 2) {
-            request.put(more[i].toString(), more[i + 1].toString());
+            request.put(more[i].toString(), more[i + 1] instanceof Boolean flag ? flag : more[i + 1].toString());
         }
         return client.post("/v1/runs", request);
     }
