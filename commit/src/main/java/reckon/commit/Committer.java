@@ -111,6 +111,7 @@ public final class Committer {
         Status next = new Status(
                 custody.standing(),
                 health.trouble(),
+                health.isFull(),
                 custody.recorded(),
                 custody.recordedFailures(),
                 publications.visibleAtMillis(),

@@ -23,6 +23,7 @@ final class Health {
     private final Custody custody;
     private final HandOverClock handOver;
     private boolean hasComeRound;
+    private boolean lackedRoom;
     private @Nullable String trouble;
     private Later<Done> probe = Later.done();
     private long probedMillis;
@@ -38,6 +39,10 @@ final class Health {
     @Nullable
     String trouble() {
         return trouble;
+    }
+
+    boolean isFull() {
+        return trouble != null && lackedRoom;
     }
 
     Optional<String> problem() {
@@ -85,6 +90,7 @@ final class Health {
             term.effects.warn("The warehouse fails", failure);
         }
         trouble = "the warehouse fails: " + failure.getMessage();
+        lackedRoom = failure instanceof ReckonException known && known.kind() == ReckonException.Kind.DISK_FULL;
         return handOverIfThatHelps();
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,10 +85,53 @@ public final class Recovery {
                         objection != null,
                         () -> new UnrecordedCommits(term, survey)
                                 .settle(choices, objection instanceof Standing.Unseen)))
+                .then(_ -> Later.onlyIf(hasGoneBack(objection), this::takeNewId))
                 .then(_ -> Later.until(() -> tryTakeOver(used)))
                 .then(this::finishWarehouse)
                 .then(this::teachLedger)
                 .map(_ -> runIds(ended).size() + waiting.size());
+    }
+
+    /** A ledger that is new, or was forced, has an id that no other history shares. */
+    private boolean hasGoneBack(@Nullable Standing objection) {
+        return objection instanceof Standing.Behind behind
+                && behind.isOutdated()
+                && survey.known() != null
+                && !term.read(survey::wasForced);
+    }
+
+    /** By that, a member whose folder has the history that was lost learns to set its log aside. */
+    private Later<Done> takeNewId() {
+        return term.require(new Command.Identify(
+                HexFormat.of().toHexDigits(Objects.hash(term.read(LedgerView::ledgerId), term.now.epochMillis()))));
+    }
+
+    /** A backup that met a night may have all of it but its manifest, of which the logbook has a copy. */
+    private Later<Done> restoreManifests(Logbook.Reading logbook) {
+        Map<String, Logbook.Entry> latest = new LinkedHashMap<>();
+        for (Logbook.Entry entry : logbook.entries()) {
+            Receipt run = entry.run();
+            if (run != null
+                    && survey.missing().contains(run.key())
+                    && !survey.contents().isDamaged(run.key())
+                    && term.read(view -> view.runById(run.runId()))
+                            .filter(own -> own.hasTables() && own.profile().hasRowsOf(run.profile()))
+                            .isPresent()) {
+                latest.put(run.key(), entry);
+            }
+        }
+        return Later.each(List.copyOf(latest.values()), entry -> {
+            Receipt run = Objects.requireNonNull(entry.run());
+            return term.ask(new Request.FilesOf(entry))
+                    .then(files -> term.ask(new Request.MissingFiles(run.runId(), files))
+                            .then(missing -> Later.onlyIf(
+                                    missing.isEmpty(),
+                                    () -> term.ask(new Request.Publish(new Publication(run, files))))))
+                    .recover(ReckonException.class, e -> {
+                        term.effects.warn("Run " + run.key() + " stays missing", e);
+                        return Later.done();
+                    });
+        });
     }
 
     private Later<Optional<Takeover>> tryTakeOver(Function<LedgerView, SortedMap<String, Long>> used) {
@@ -108,7 +152,8 @@ public final class Recovery {
     /** Gives the last entry. */
     private Later<Logbook.Entry> finishWarehouse(Takeover taken) {
         Logbook.Reading before = taken.before();
-        return term.ask(new Request.ReadContents())
+        return restoreManifests(before)
+                .then(_ -> term.ask(new Request.ReadContents()))
                 .then(contents -> exchangeAmendments(taken.entry(), before.amendments())
                         .then(last -> enterLost(last, Lists.join(before.receipts(), contents.receipts())))
                         .then(last -> finishUnknown(before, contents, last.series())
@@ -121,12 +166,9 @@ public final class Recovery {
     }
 
     private Later<Done> teachLedger(Logbook.Entry last) {
-        List<List<Receipt>> batches = ended.stream()
-                .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
-                        .thenComparing(Receipt::runId)
-                        .thenComparing(Receipt::retention))
-                .gather(Gatherers.windowFixed(RECEIPTS_A_COMMAND))
-                .toList();
+        List<List<Receipt>> batches =
+                ended.stream().gather(Gatherers.windowFixed(RECEIPTS_A_COMMAND)).toList();
+
         return Later.each(batches, receipts -> term.require(new Command.CatchUp(receipts)))
                 .then(_ -> Later.each(waiting, run -> term.require(new Command.Await(run))))
                 .then(_ -> Later.onlyIf(
@@ -202,6 +244,14 @@ public final class Recovery {
             throw refusal(unseen.problem());
         }
         Logbook.Entry last = survey.logbook().last();
+        if (last == null
+                && survey.contents().receipts().stream()
+                        .anyMatch(run -> run.profile().recorded())) {
+            throw refusal(
+                    ("the warehouse %s has runs but not its folder .reckon, which alone knows their claims, the retired runs and"
+                                    + " the series that were started. Restore that too; on S3 it is under PREFIX.data. If it is lost for good, run %s")
+                            .formatted(address, Survey.ACCEPT_LOSS));
+        }
         if (isEmptyAndFoundedByThisLedger(last) && survey.contents().receipts().isEmpty()) {
             throw refusal(
                     "the warehouse %s was empty when this ledger met it, so there is nothing to recover from. Mount or restore the right one. If it is lost for good, run %s"
@@ -269,6 +319,7 @@ public final class Recovery {
                 .run(_ -> {
                     Set<String> open = runIds(Lists.map(waiting, Publication::receipt));
                     ended.addAll(Lists.filter(unknown, receipt -> !open.contains(receipt.runId())));
+                    ended.sort(orderOf(entries.receipts()));
                 });
     }
 
@@ -290,6 +341,23 @@ public final class Recovery {
                         waiting.add(run);
                     }
                 });
+    }
+
+    /** That of the logbook. Only a run without an entry, as one of release 0.1.0, is placed by the time of its admission. */
+    private static Comparator<Receipt> orderOf(List<Receipt> entered) {
+        Map<String, Double> places = new HashMap<>();
+        for (int place = 0; place < entered.size(); place++) {
+            places.putIfAbsent(entered.get(place).runId(), (double) place);
+        }
+        return Comparator.<Receipt>comparingDouble(run -> places.computeIfAbsent(
+                        run.runId(),
+                        _ -> entered.stream()
+                                        .filter(other -> other.admittedAtMillis() < run.admittedAtMillis())
+                                        .count()
+                                - 0.5))
+                .thenComparingLong(Receipt::admittedAtMillis)
+                .thenComparing(Receipt::runId)
+                .thenComparing(Receipt::retention);
     }
 
     private static Set<String> runIds(List<Receipt> receipts) {

@@ -11,6 +11,7 @@ import reckon.ledger.Run;
  * What a {@link Committer} knows at one moment. It never changes, so any thread may read it.
  *
  * @param trouble how the warehouse fails
+ * @param isFull whether it does so for lack of room
  * @param recorded the numbers that would outlast the loss of the ledger
  * @param recordedFailures the ids of the runs whose failure the warehouse has recorded
  * @param visibleAtMillis by id, the runs that this leader has seen become visible
@@ -20,6 +21,7 @@ import reckon.ledger.Run;
 public record Status(
         Standing standing,
         @Nullable String trouble,
+        boolean isFull,
         RecordedNumbers recorded,
         Set<String> recordedFailures,
         Map<String, Long> visibleAtMillis,
@@ -27,7 +29,7 @@ public record Status(
         boolean hasWorked) {
     public static final String NO_ANSWER = "the warehouse does not answer";
     public static final Status UNKNOWN =
-            new Status(new Standing.Unknown(), null, RecordedNumbers.NONE, Set.of(), Map.of(), null, false);
+            new Status(new Standing.Unknown(), null, false, RecordedNumbers.NONE, Set.of(), Map.of(), null, false);
 
     /** Whether the warehouse is known to be this ledger's, and neither ahead of it nor behind. */
     public boolean isInStep() {

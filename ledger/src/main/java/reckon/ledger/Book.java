@@ -42,8 +42,10 @@ final class Book implements LedgerView {
             List<Amendment.Batch> amendments,
             List<RunCheck> checks,
             Measurements measurements,
-            List<Token> tokens) {
+            List<Token> tokens,
+            List<Change.Remembered> remembered) {
         Stored {
+            remembered = Objects.requireNonNullElse(remembered, List.of());
             tokens = Objects.requireNonNullElse(tokens, List.of());
             checks = Objects.requireNonNullElse(checks, List.of());
             measurements = Objects.requireNonNullElse(measurements, Measurements.NONE);
@@ -72,6 +74,7 @@ final class Book implements LedgerView {
     private final SequencedMap<String, Run> superseded = new LinkedHashMap<>();
 
     private final SequencedMap<String, TicketRecord> tickets = new LinkedHashMap<>();
+    private final SequencedMap<String, Change.Remembered> remembered = new LinkedHashMap<>();
     /** Oldest first. */
     private List<Amendment.Batch> amendments = List.of();
 
@@ -138,6 +141,7 @@ final class Book implements LedgerView {
         stored.checks().forEach(check -> checks.put(check.runId(), check));
         stored.superseded().forEach(run -> superseded.put(run.id(), run));
         stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
+        stored.remembered().forEach(this::store);
     }
 
     Stored stored() {
@@ -166,7 +170,8 @@ final class Book implements LedgerView {
                 amendments,
                 allChecks,
                 measurements,
-                tokens());
+                tokens(),
+                List.copyOf(remembered.values()));
     }
 
     /** Begins a decision. */
@@ -303,6 +308,7 @@ final class Book implements LedgerView {
                 }
             }
             case Change.Ticketed(TicketRecord ticket) -> keepLatest(tickets, ticket.ticket(), ticket, TICKETS_KEPT);
+            case Change.Remembered text -> keepLatest(remembered, text.ticket(), text, TICKETS_KEPT);
             case Change.Advanced advanced -> series.merge(advanced.series(), advanced.last(), Math::max);
         }
     }
@@ -371,6 +377,37 @@ final class Book implements LedgerView {
         if (kept.size() > most) {
             kept.pollFirstEntry();
         }
+    }
+
+    void remember(String ticket, String text) {
+        if (!remembered.containsKey(ticket)) {
+            make(new Change.Remembered(ticket, text));
+        }
+    }
+
+    @Override
+    public Optional<String> remembered(String ticket) {
+        return Optional.ofNullable(remembered.get(ticket)).map(Change.Remembered::text);
+    }
+
+    @Override
+    public boolean knowsSubmission(String ticket) {
+        return tickets.containsKey(ticket);
+    }
+
+    @Override
+    public boolean isCancelled(String ticket) {
+        return ticket(ticket)
+                .filter(known -> LedgerState.CANCELLED.equals(known.error()))
+                .isPresent();
+    }
+
+    @Override
+    public List<Announcement> announced(String key) {
+        return tickets.values().stream()
+                .flatMap(known -> Stream.ofNullable(known.announced()))
+                .filter(submission -> submission.key().equals(key))
+                .toList();
     }
 
     Optional<TicketRecord> ticket(String ticket) {

@@ -46,6 +46,8 @@ sealed interface Change {
 
     record Ticketed(TicketRecord ticket) implements Change {}
 
+    record Remembered(String ticket, String text) implements Change {}
+
     /** A series never moves back. */
     record Advanced(String series, long last) implements Change {}
 

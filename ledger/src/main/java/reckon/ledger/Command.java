@@ -82,8 +82,13 @@ public sealed interface Command {
      * An admission that its client may repeat. Answered like that, unless the submission has ended.
      *
      * @param ticket names the submission
+     * @param repeats the id of the run whose time and snapshots its plan has, if its key had one
      */
-    record Submit(String ticket, Admit admit) implements Command {
+    record Submit(String ticket, Admit admit, @Nullable String repeats) implements Command {
+        public Submit(String ticket, Admit admit) {
+            this(ticket, admit, null);
+        }
+
         /** Begins the name of a submission whose client gave no ticket, and which may so be a repeat of any other. */
         public static final String NO_TICKET = "none-";
     }
@@ -175,13 +180,21 @@ public sealed interface Command {
     /**
      * A user's wish to end a run that is not committed. Answered by {@link Reply.Changed}.
      *
-     * @param tickets of the key's submissions that are still being planned
+     * @param tickets of the key's submissions that are still being planned, beside those that are announced
+     * @param ticket names the wish, so that its repeat ends nothing more
      */
-    record Cancel(String key, List<String> tickets) implements Command {
+    record Cancel(
+            String key, List<String> tickets, @Nullable String ticket) implements Command {
         public Cancel(String key) {
-            this(key, List.of());
+            this(key, List.of(), null);
         }
     }
+
+    /** It changes nothing if the ticket is known. */
+    record Announce(Announcement submission) implements Command {}
+
+    /** Keeps what a request has chosen or was answered, for its repeats. The first text of a ticket stands. */
+    record Remember(String ticket, String text) implements Command {}
 
     /**
      * Notes that a committed run is visible, and moves its series on. Answered by {@link Reply.Changed}.
@@ -257,7 +270,7 @@ public sealed interface Command {
     /** Once it is applied, a local read sees everything that was committed before it was submitted. */
     record NoOp() implements Command {}
 
-    /** Learns the published runs that the ledger lacks. If there are any, every unfinished run fails. */
+    /** Learns the published runs that the ledger lacks, in this order. If there are any, every unfinished run fails. */
     record CatchUp(List<Receipt> receipts) implements Command {}
 
     /** Gives the ledger its id: once at first, and again after a recovery that may have lost entries. */

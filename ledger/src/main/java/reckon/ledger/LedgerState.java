@@ -1,12 +1,17 @@
 package reckon.ledger;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.cost.Measurements;
+import reckon.plan.index.Amendment;
 
 /**
  * The rules. Only the leader applies them, to a {@link Draft}, so they can change from one release to the next. It is for
@@ -68,7 +73,9 @@ public final class LedgerState {
             case Command.Refuse refuse -> refuse(refuse, entries);
             case Command.Step step -> steps.apply(step, term, entries);
             case Command.Expire expire -> expire(expire.runId());
-            case Command.Cancel cancel -> cancel(cancel.key(), cancel.tickets());
+            case Command.Cancel cancel -> new Cancellations(book, tickets, admissions, steps).cancel(cancel);
+            case Command.Announce announce -> tickets.announce(announce.submission());
+            case Command.Remember remember -> remember(remember);
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
             case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark(), mark.keepsNumbers());
             case Command.Await await -> await(await.publication());
@@ -93,7 +100,9 @@ public final class LedgerState {
 
     private Reply refuse(Command.Refuse refuse, int entries) {
         String ticket = refuse.ticket();
-        if (ticket != null && tickets.meetsCancellation(ticket, refuse.refusal().key())) {
+        if (ticket != null
+                && (book.isCancelled(ticket)
+                        || tickets.meetsCancellation(ticket, refuse.refusal().key()))) {
             return new Reply.Done();
         }
         if (ticket != null) {
@@ -102,11 +111,9 @@ public final class LedgerState {
         return admissions.refuse(refuse.refusal(), entries);
     }
 
-    private Reply cancel(String key, List<String> beingPlanned) {
-        beingPlanned.forEach(ticket -> tickets.end(ticket, CANCELLED, false));
-        return book.run(key)
-                .map(run -> steps.fail(run.plus(0, run.state().isUndecided() ? 1 : 0), CANCELLED, ""))
-                .orElseGet(() -> new Refused(Reason.NO_SUCH_RUN, "There is no run with key '" + key + "'"));
+    private Reply remember(Command.Remember remember) {
+        book.remember(remember.ticket(), remember.text());
+        return new Reply.Done();
     }
 
     private Reply expire(String runId) {
@@ -128,9 +135,30 @@ public final class LedgerState {
     }
 
     private Reply amend(Command.Amend amend) {
+        amend.batches().stream()
+                .filter(batch -> !book.amendments().contains(batch))
+                .flatMap(batch -> batch.amendments().stream())
+                .filter(Amendment.Forgotten.class::isInstance)
+                .map(Amendment::index)
+                .distinct()
+                .forEach(this::turnAwayUsersOf);
         amend.batches().forEach(book::amend);
         unpublished.advanceTo(amend.mark());
         return new Reply.Done();
+    }
+
+    /** They have started since the leader looked, and the files of the claims are about to go. */
+    private void turnAwayUsersOf(String index) {
+        for (Run run : book.undecided()) {
+            if (run.state() == Run.State.RUNNING
+                    && book.published().indexes().touchedBy(run.profile()).contains(index)) {
+                book.turnAway(
+                        run,
+                        "Claims in the unique index %s were forgotten while this run ran. Submit it again."
+                                .formatted(index),
+                        "");
+            }
+        }
     }
 
     private Reply measure(Measurements news) {
@@ -161,10 +189,11 @@ public final class LedgerState {
 
     private Reply catchUp(List<Receipt> receipts) {
         failOpenRunsAtNews(receipts).stream()
-                .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
-                        .thenComparing(Receipt::runId)
-                        .thenComparing(Receipt::retention))
-                .forEach(this::learn);
+                .collect(groupingBy(Receipt::runId, LinkedHashMap::new, toList()))
+                .values()
+                .forEach(ofOneRun -> ofOneRun.stream()
+                        .sorted(Comparator.comparing(Receipt::retention))
+                        .forEach(this::learn));
         return new Reply.Done();
     }
 

@@ -43,6 +43,17 @@ public interface LedgerView {
     /** What a repeated {@link Command.Submit} is told, if its request need not be looked at again. */
     Optional<Reply> answerTo(String ticket, String key);
 
+    boolean knowsSubmission(String ticket);
+
+    /** Whether the submission was cancelled before it came to a run. */
+    boolean isCancelled(String ticket);
+
+    /** The key's submissions that have not come to a run or an end, oldest first. */
+    List<Announcement> announced(String key);
+
+    /** What {@link Command.Remember} has kept, for the latest requests. */
+    Optional<String> remembered(String ticket);
+
     /** The latest run of every key, oldest first. */
     List<Run> runs();
 

@@ -8,12 +8,27 @@ import reckon.ledger.Reply.Refused;
 record Tickets(Book book) {
     Reply submit(Command.Submit submit, Admissions admissions, int entries) {
         return answerTo(submit.ticket(), submit.admit().key()).orElseGet(() -> {
+            if (submit.repeats() != null
+                    && book.unfailedRun(submit.admit().key())
+                            .filter(run -> run.id().equals(submit.repeats()))
+                            .isEmpty()) {
+                return new Refused(
+                        Reason.STALE_EXECUTION,
+                        "the key's run has failed meanwhile, so this request needs a plan of its own");
+            }
             Reply reply = admissions.admit(submit.admit(), entries);
             if (reply instanceof Reply.Admitted(Run run, boolean attached)) {
                 book.note(new TicketRecord(submit.ticket(), run.id(), !attached, null, false));
             }
             return reply;
         });
+    }
+
+    Reply announce(Announcement submission) {
+        if (!book.knowsSubmission(submission.ticket())) {
+            book.note(new TicketRecord(submission.ticket(), "", false, null, false, submission));
+        }
+        return new Reply.Done();
     }
 
     /** The first end stands, and one that started a run ends with that. */
@@ -38,7 +53,7 @@ record Tickets(Book book) {
         if (meetsCancellation(ticket, key)) {
             return Optional.of(new Refused(Reason.ENDED, LedgerState.CANCELLED));
         }
-        return book.ticket(ticket).flatMap(known -> {
+        return book.ticket(ticket).filter(known -> known.announced() == null).flatMap(known -> {
             String error = known.error();
             if (error != null) {
                 // It can start nothing while its key is committed, and may be compared with that run.

@@ -33,10 +33,70 @@ class TicketsTest {
 
     @Test
     void submissionThatWasCancelledWhilePlannedOrTurnedAwayStaysSo() {
-        ledger.apply(new Command.Cancel("night", List.of("planned")));
+        ledger.apply(new Command.Cancel("night", List.of("planned"), null));
         ledger.apply(new Command.Refuse(new Refusal("night", 1, "no input"), "refused", true));
         ledger.assertRefused(submission("planned"), "Cancelled");
         ledger.assertRefused(submission("refused"), "no input");
         assertThat(submit("after the cancellation").state()).isEqualTo(Run.State.RUNNING);
+    }
+
+    @Test
+    void anyLeaderCancelsAnAnnouncedSubmissionOfAKeyThatHasFailedBefore() {
+        ledger.apply(new Command.Refuse(new Refusal("night", 1, "no input"), "first", true));
+        ledger.apply(new Command.Announce(new Announcement("second", "night", "cluster", 2)));
+        ledger.apply(new Command.Cancel("night"));
+
+        assertThat(ledger.run("night").result().error()).isEqualTo("Cancelled");
+        ledger.assertRefused(submission("second"), "Cancelled");
+        ledger.apply(new Command.Announce(new Announcement("third", "night", "cluster", 3)));
+        assertThat(submit("third").state()).isEqualTo(Run.State.RUNNING);
+    }
+
+    @Test
+    void aLateCopyOfACancellationEndsNothingMore() {
+        Command cancel = new Command.Cancel("night", List.of(), "wish");
+        submit("first");
+        Reply answer = ledger.apply(cancel);
+        ledger.apply(new Command.Announce(new Announcement("second", "night", "cluster", 2)));
+        assertThat(ledger.apply(cancel)).isEqualTo(answer);
+        submit("second");
+
+        assertThat(ledger.apply(cancel)).isEqualTo(answer);
+        assertThat(ledger.run("night").state()).isEqualTo(Run.State.RUNNING);
+    }
+
+    @Test
+    void thePlanOfARepeatStartsNoNewRun() {
+        String id = submit("first").id();
+        ledger.apply(new Command.Fail(id, 1, "bad row", ""));
+
+        ledger.assertRefused(
+                new Command.Submit("repeat", ledger.admission("night", "a", false, writes("bills")), id),
+                "a plan of its own");
+        assertThat(submit("repeat").state()).isEqualTo(Run.State.RUNNING);
+    }
+
+    @Test
+    void aSubmissionThatReachesTheLedgerRightBehindItsCancellationStartsNothing() {
+        ledger.apply(new Command.Announce(new Announcement("announced", "night", "cluster", 1)));
+        Reply answer = ledger.apply(new Command.Cancel("night", List.of("planned"), "wish"));
+
+        ledger.assertRefused(submission("announced"), "Cancelled");
+        ledger.assertRefused(submission("planned"), "Cancelled");
+        ledger.assertRefused(submission(Command.Submit.NO_TICKET + "poll"), "Cancelled");
+        assertThat(answer).isEqualTo(new Reply.Changed(ledger.run("night")));
+        assertThat(ledger.run("night").state()).isEqualTo(Run.State.FAILED);
+        assertThat(ledger.view().undecided()).isEmpty();
+    }
+
+    @Test
+    void aCancellationThatFoundNothingNeverClaimsOrEndsALaterRun() {
+        Command cancel = new Command.Cancel("night", List.of(), "wish");
+        ledger.assertRefused(cancel, "no run");
+        assertThat(ledger.view().runs()).isEmpty();
+        submit("later");
+
+        ledger.assertRefused(cancel, "no run");
+        assertThat(ledger.run("night").state()).isEqualTo(Run.State.RUNNING);
     }
 }

@@ -43,6 +43,15 @@ final class PendingPosts {
 
     /** @throws TimeoutException if the work goes on */
     Optional<?> handle(Route route, Request request) throws TimeoutException, InterruptedException {
+        try {
+            return await(route, request);
+        } catch (TimeoutException goesOn) {
+            route.announce().accept(request);
+            throw goesOn;
+        }
+    }
+
+    private Optional<?> await(Route route, Request request) throws TimeoutException, InterruptedException {
         Duration wait = request.waitOr(Duration.ofHours(1));
         String otherwise = request.query().containsKey("wait")
                 ? NO_TICKET

@@ -2,6 +2,7 @@ package reckon.api;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import reckon.plan.TokenRole;
  * @param joins whether the work may outlast the request, as in {@link PendingPosts}
  * @param role the least that a caller needs, which is a reader's for a GET and else an operator's; null if anyone may ask
  * @param patience for how long a request waits for a leader, if its clients do not ask again
+ * @param announce is called before a client is told that the work goes on
  */
 public record Route(
         String method,
@@ -21,7 +23,8 @@ public record Route(
         boolean joins,
         @Nullable TokenRole role,
         Duration patience,
-        Function<Request, Optional<?>> handler) {
+        Function<Request, Optional<?>> handler,
+        Consumer<Request> announce) {
     private Route(String method, String path, boolean joins, Function<Request, Optional<?>> handler) {
         this(
                 method,
@@ -29,7 +32,8 @@ public record Route(
                 joins,
                 method.equals("GET") ? TokenRole.READER : TokenRole.OPERATOR,
                 Duration.ZERO,
-                handler);
+                handler,
+                _ -> {});
     }
 
     /** A response that is already encoded. */
@@ -73,16 +77,20 @@ public record Route(
     }
 
     public Route with(Function<Request, Optional<?>> other) {
-        return new Route(method, path, joins, role, patience, other);
+        return new Route(method, path, joins, role, patience, other, announce);
+    }
+
+    public Route announcedBy(Consumer<Request> other) {
+        return new Route(method, path, joins, role, patience, handler, other);
     }
 
     /** @param least null for a route that needs no token */
     public Route openTo(@Nullable TokenRole least) {
-        return new Route(method, path, joins, least, patience, handler);
+        return new Route(method, path, joins, least, patience, handler, announce);
     }
 
     public Route waitingForALeader(Duration longest) {
-        return new Route(method, path, joins, role, longest, handler);
+        return new Route(method, path, joins, role, longest, handler, announce);
     }
 
     private static Pattern pattern(String path) {

@@ -1,5 +1,7 @@
 package reckon.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.api.Caller;
@@ -19,13 +20,12 @@ import reckon.api.PipelineRequest;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
-import reckon.coordinator.admission.Cancellation;
 import reckon.coordinator.admission.Ticket;
 import reckon.coordinator.checks.RunChecks;
+import reckon.ledger.Announcement;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
-import reckon.ledger.Refusal;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
@@ -36,6 +36,7 @@ import reckon.plan.TokenRole;
 import reckon.plan.Trials;
 import reckon.warehouse.TrialOutput;
 import reckon.warehouse.Warehouse;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -72,7 +73,12 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
 
     private record Retirement(boolean forget) {}
 
+    /** All that is read of a submission which may be too large to be parsed yet. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Heading(@Nullable String key, @Nullable Boolean dryRun) {}
+
     List<Route> routes() {
+        RecordedAnswers answers = new RecordedAnswers(services.majority());
         return List.of(
                 Route.post(
                                 "/v1/explain",
@@ -80,6 +86,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                                         leadership.get().admission().explain(request.bodyAs(PipelineRequest.class))))
                         .openTo(TokenRole.SUBMITTER),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request)))
+                        .announcedBy(this::announce)
                         .openTo(TokenRole.SUBMITTER),
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
@@ -87,18 +94,16 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
                 Route.slowGet("/v1/runs/*/output", request -> output(request.argument(), false)),
                 Route.slowGet("/v1/runs/*/output/verified", request -> output(request.argument(), true)),
-                Route.postAnew(
-                                "/v1/runs/*/cancel",
-                                request -> cancel(leadership.get(), request.argument(), request.caller()))
+                Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
                         .openTo(TokenRole.SUBMITTER),
                 Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
-                Route.post(
+                answers.once(Route.post(
                         "/v1/series/*",
-                        request -> Optional.of(moveSeries(leadership.get(), request, Command.StartSeries::new))),
-                Route.post(
+                        request -> Optional.of(moveSeries(leadership.get(), request, Command.StartSeries::new)))),
+                answers.once(Route.post(
                         "/v1/series/*/advance",
-                        request -> Optional.of(moveSeries(leadership.get(), request, Command.AdvanceSeries::new))));
+                        request -> Optional.of(moveSeries(leadership.get(), request, Command.AdvanceSeries::new)))));
     }
 
     private Optional<ObjectNode> record(Leadership leader, String key) {
@@ -132,13 +137,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         if (!pipeline.dryRun()) {
             pipeline.overrides().forEach(field -> caller.require(TokenRole.OPERATOR, "A run with `" + field + "`"));
         }
-        // Tickets of earlier releases all came with the cluster's token.
-        String scope = caller.equals(Caller.CLUSTER) ? "" : caller.name() + "\n";
-        String id = ticket == null
-                ? Command.Submit.NO_TICKET + UUID.randomUUID()
-                : Sha256.of(scope + ticket + " " + request.body());
         try {
-            return leader.views().status(leader.admission().admit(pipeline, id, caller.name()));
+            return leader.views().status(leader.admission().admit(pipeline, submissionIdOf(request), caller.name()));
         } catch (ReckonException e) {
             if (ticket == null && LedgerState.CANCELLED.equals(e.getMessage())) {
                 throw new ReckonException(
@@ -148,6 +148,43 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                         e);
             }
             throw e;
+        }
+    }
+
+    private static String submissionIdOf(Request request) {
+        String ticket = request.query().get("ticket");
+        // Tickets of earlier releases all came with the cluster's token.
+        String scope =
+                request.caller().equals(Caller.CLUSTER) ? "" : request.caller().name() + "\n";
+        return ticket == null
+                ? Command.Submit.NO_TICKET + UUID.randomUUID()
+                : Sha256.of(scope + ticket + " " + request.body());
+    }
+
+    /** Its client is about to hear that it is accepted, so from now on a cancellation at any leader must end it. */
+    private void announce(Request request) {
+        String id = submissionIdOf(request);
+        if (request.query().containsKey("ticket") && !services.majority().read(view -> view.knowsSubmission(id))) {
+            keyOfRealRun(request)
+                    .ifPresent(key ->
+                            announce(new Announcement(id, key, request.caller().name(), System.currentTimeMillis())));
+        }
+    }
+
+    private void announce(Announcement submission) {
+        services.majority().apply(new Command.Announce(submission));
+    }
+
+    /** Empty also for a wrong request, which its own work reports. */
+    private static Optional<String> keyOfRealRun(Request request) {
+        try {
+            Optional<String> key = Optional.ofNullable(ApiJson.MAPPER.readValue(request.body(), Heading.class))
+                    .filter(heading -> !Boolean.TRUE.equals(heading.dryRun()))
+                    .map(Heading::key);
+            key.ifPresent(Warehouse::checkKey);
+            return key.filter(StandardCharsets.UTF_8.newEncoder()::canEncode);
+        } catch (JacksonException | ReckonException e) {
+            return Optional.empty();
         }
     }
 
@@ -220,36 +257,47 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 .map(published -> Output.of(key, published.location(), published.files(), null));
     }
 
-    private Optional<RunStatus> cancel(Leadership leader, String key, Caller caller) {
+    private Optional<RunStatus> cancel(Leadership leader, Request request) {
+        String key = request.argument();
+        Caller caller = request.caller();
         leader.publisher().requireUpToDate();
-        Stream<Optional<String>> submitters = Stream.concat(
-                leader.admission().underWay().stream()
-                        .filter(ticket -> ticket.submission.key().equals(key))
-                        .map(ticket -> Optional.of(ticket.submitter)),
-                services.majority().read(view -> view.run(key)).stream()
-                        .filter(run -> run.state().isUndecided())
-                        .map(run -> Optional.ofNullable(run.terms().submitter())));
-        if (!submitters.allMatch(Optional.of(caller.name())::equals)) {
+        Majority majority = services.majority();
+        List<Ticket> waiting = leader.admission().underWay().stream()
+                .filter(ticket -> ticket.submission.key().equals(key))
+                .toList();
+        boolean isAllOwn = waiting.stream().allMatch(ticket -> ticket.submitter.equals(caller.name()))
+                && majority.read(view -> view.announced(key).stream()
+                                .allMatch(submission -> submission.submitter().equals(caller.name()))
+                        && view.run(key).stream()
+                                .filter(run -> run.state().isUndecided())
+                                .allMatch(
+                                        run -> caller.name().equals(run.terms().submitter())));
+        if (!isAllOwn) {
             caller.require(TokenRole.OPERATOR, "To cancel another's run");
         }
-        List<Ticket> waiting = leader.admission().cancel(key);
-        Majority majority = services.majority();
-        Optional<Run> run = Cancellation.of(
-                new Command.Cancel(
-                        key, waiting.stream().map(ticket -> ticket.id).toList()),
-                majority::apply,
-                () -> majority.read(view -> waiting.isEmpty() ? view.run(key) : view.unfailedRun(key)));
-        // No ticket would tell the next leader of these, and their own threads may not get to record them.
         waiting.stream()
-                .filter(ticket -> ticket.id.startsWith(Command.Submit.NO_TICKET)
-                        && !ticket.submission.request().dryRun())
-                .forEach(ticket -> majority.apply(new Command.Refuse(
-                        new Refusal(key, ticket.submission.time().toEpochMilli(), LedgerState.CANCELLED),
+                .filter(ticket -> !ticket.submission.request().dryRun()
+                        && !majority.read(view -> view.knowsSubmission(ticket.id)))
+                .forEach(ticket -> announce(new Announcement(
                         ticket.id,
-                        false)));
-        run.ifPresent(leader.publisher()::awaitRecordOf);
+                        key,
+                        ticket.submitter,
+                        ticket.submission.time().toEpochMilli())));
+        Reply reply = majority.apply(new Command.Cancel(
+                key,
+                waiting.stream().map(ticket -> ticket.id).toList(),
+                RecordedAnswers.ticketOf("cancel", request).orElse(null)));
+        leader.admission().stopCancelled();
+        Optional<Run> run = reply instanceof Reply.Changed changed
+                ? Optional.of(changed.run())
+                : majority.read(view -> view.unfailedRun(key))
+                        .filter(found -> !found.state().isUndecided());
+        run.ifPresent(leader.publisher()::requireRecordOf);
         return run.map(leader.views()::status)
-                .or(() -> waiting.stream().findFirst().map(ticket -> RunViews.cancelled(ticket.submission)));
+                .or(() -> waiting.stream()
+                        .filter(ticket -> majority.read(view -> view.isCancelled(ticket.id)))
+                        .findFirst()
+                        .map(ticket -> RunViews.cancelled(ticket.submission)));
     }
 
     /** Answers when the files are gone, and the warehouse has the record. */

@@ -97,10 +97,11 @@ public final class CoordinatorNode implements AutoCloseable {
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
         routes.addAll(new StatusApi(config, services, leader, rehearsal::isAlive).routes());
         routes.addAll(new CoordinatorApi(services, leader).routes());
-        routes.addAll(new IndexApi(services, leader).routes());
+        RecordedAnswers answers = new RecordedAnswers(majority);
+        new IndexApi(services, leader).routes().forEach(route -> routes.add(answers.once(route)));
         routes.addAll(new DifferencesApi(services, leader).routes());
         routes.addAll(new RepairApi(services, leader).routes());
-        routes.addAll(new CatalogApi(config.address(), leader).routes());
+        new CatalogApi(config.address(), leader).routes().forEach(route -> routes.add(answers.once(route)));
         TokenApi tokens = new TokenApi(majority, leader);
         routes.addAll(tokens.routes());
         routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);

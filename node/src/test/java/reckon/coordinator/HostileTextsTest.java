@@ -82,6 +82,7 @@ class HostileTextsTest {
                 // No key has a nested type, and drawing one need not end.
                 .given("children", List.of())
                 .given("replaces", null)
+                .given("repeats", null)
                 .given("key", "key " + random.nextInt(40));
         List<Run> open = view.runs().stream()
                 .filter(run -> view.execution(run.id()).isPresent())

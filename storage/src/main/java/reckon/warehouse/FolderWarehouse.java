@@ -314,6 +314,16 @@ final class FolderWarehouse implements Warehouse {
         delete(receipt);
     }
 
+    @Override
+    public boolean hasRemainsOf(Receipt retired) {
+        Path place = layout.run(retired.key());
+        try {
+            return holds(place, retired, true);
+        } catch (IOException e) {
+            throw ReckonException.of("read " + place, e);
+        }
+    }
+
     /** The run's folder leaves by one rename, so that readers lose all of its tables at once. That needs no room. */
     private void delete(Receipt receipt) {
         Path place = layout.run(receipt.key());

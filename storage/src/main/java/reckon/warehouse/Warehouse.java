@@ -99,6 +99,11 @@ public interface Warehouse {
     /** Records a run as retired or void, as its receipt says, and then deletes whatever is left of its files. */
     void retire(Receipt receipt);
 
+    /** Whether files of a retired run are back where {@link #collect} does not look. */
+    default boolean hasRemainsOf(Receipt retired) {
+        return false;
+    }
+
     Records records();
 
     ClaimFiles claims();

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
 import reckon.api.QueueFullException;
 import reckon.api.RunStandsException;
@@ -114,13 +115,11 @@ public final class Admission {
         return List.copyOf(tickets);
     }
 
-    /** Ends the key's submissions that have not reached the ledger, and returns them. */
-    public List<Ticket> cancel(String key) {
-        List<Ticket> own = tickets.stream()
-                .filter(ticket -> ticket.submission.key().equals(key))
-                .toList();
-        own.forEach(Ticket::cancel);
-        return own;
+    /** Stops planning the submissions that the ledger has cancelled. */
+    public void stopCancelled() {
+        tickets.stream()
+                .filter(ticket -> services.majority().read(view -> view.isCancelled(ticket.id)))
+                .forEach(Ticket::cancel);
     }
 
     /** An equal submission may have taken its place in the queue, without a plan, while this one was bound. */
@@ -293,6 +292,10 @@ public final class Admission {
                 });
     }
 
+    private Optional<String> unfailedRunIdOf(String key) {
+        return services.majority().read(view -> view.unfailedRun(key)).map(Run::id);
+    }
+
     private Optional<Run> committedRun(String key) {
         return services.majority()
                 .read(view -> view.run(key))
@@ -307,13 +310,16 @@ public final class Admission {
                 "ledger",
                 () -> services.majority()
                         .apply(new Command.Submit(
-                                ticket.id, admit.on(ticket.submission.terms().by(ticket.submitter))))));
+                                ticket.id,
+                                admit.on(ticket.submission.terms().by(ticket.submitter)),
+                                ticket.repeatedRunId))));
     }
 
     private static Reply.Admitted admitted(Reply reply) {
         if (reply instanceof Reply.Refused refused) {
             throw switch (refused.reason()) {
                 case ENDED -> new ReckonException(ReckonException.Kind.DATA, refused.message());
+                case STALE_EXECUTION -> new NotLeaderException(refused.message(), null);
                 case TOO_MANY_RUNS -> new QueueFullException(refused.message());
                 default -> Majority.asMistake(refused);
             };
@@ -370,10 +376,11 @@ public final class Admission {
                 view.compare(new ComparedRuns(services));
             }
             try {
-                Optional<Instant> earlier = EarlierInput.timeOf(services.majority(), submission.key());
+                Optional<String> earlier = unfailedRunIdOf(submission.key());
                 Prepared prepared = prepare(ticket, pinned, published, view);
                 // If the run that it repeats has failed meanwhile, this is a new one, with its own time and snapshots.
-                if (earlier.isEmpty() || earlier.equals(EarlierInput.timeOf(services.majority(), submission.key()))) {
+                if (earlier.isEmpty() || earlier.equals(unfailedRunIdOf(submission.key()))) {
+                    ticket.repeatedRunId = earlier.orElse(null);
                     return prepared;
                 }
             } catch (ReckonException e) {

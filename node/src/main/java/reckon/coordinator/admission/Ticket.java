@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reckon.coordinator.Laps;
 import reckon.ledger.LedgerState;
 
@@ -20,6 +21,10 @@ public final class Ticket {
     public final String submitter;
 
     final Laps laps = new Laps();
+
+    /** Of the run whose time and snapshots its plan has. */
+    volatile @Nullable String repeatedRunId;
+
     private volatile boolean cancelled;
     private volatile String hold = "";
     private volatile String waitingFor = "its plan, which needs workers and its input";

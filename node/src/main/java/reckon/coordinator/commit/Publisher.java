@@ -136,11 +136,16 @@ public final class Publisher implements AutoCloseable {
         });
     }
 
-    /** Blocks for a moment at most, since a run can be cancelled while the warehouse is away. */
-    public void awaitRecordOf(Run cancelled) {
-        var _ = changes.await(
-                LONGEST_RECORD,
-                () -> !status().owesRecordOf(cancelled) || problem().isPresent() || isClosed());
+    /** A cancellation that only the ledger has could be lost with it, so its client asks again. Blocks for a moment. */
+    public void requireRecordOf(Run cancelled) {
+        var _ = changes.await(LONGEST_RECORD, () -> !status().owesRecordOf(cancelled) || isClosed());
+        if (status().owesRecordOf(cancelled)) {
+            throw new NotLeaderException(
+                    "run '%s' is stopped, but that is final only once the warehouse has recorded it%s"
+                            .formatted(
+                                    cancelled.key(), problem().map(": "::concat).orElse("")),
+                    null);
+        }
     }
 
     /** Blocks. */

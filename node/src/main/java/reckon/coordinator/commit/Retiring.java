@@ -31,7 +31,7 @@ public record Retiring(Majority majority, Warehouse warehouse, Publisher publish
                         Retiring.class,
                         (_, run) -> run.retention() == Retention.RETIRING && run.state() == Run.State.PUBLISHED)
                 .stream()
-                .filter(run -> readersOf(run, view).isEmpty())
+                .filter(run -> readersOf(run, view).stream().allMatch(reader -> waitsForRoom(reader, view)))
                 .toList();
     }
 
@@ -63,10 +63,22 @@ public record Retiring(Majority majority, Warehouse warehouse, Publisher publish
                 .collect(groupingBy(Receipt::runId, mapping(Receipt::retention, toSet())));
         for (Run run : survey.runs()) {
             if ((run.retention() == Retention.RETIRED || run.retention() == Retention.VOID)
-                    && !Set.of(run.retention()).equals(found.get(run.id()))) {
+                    && (!Set.of(run.retention()).equals(found.get(run.id())) || hasRemains(run))) {
                 delete(run, run.retention());
             }
         }
+    }
+
+    private boolean hasRemains(Run run) {
+        return run.retention() == Retention.RETIRED
+                && warehouse.hasRemainsOf(majority.read(view -> Recovery.receiptOf(run, view)));
+    }
+
+    /** It has all its files, and lacks only the room that a retirement makes. */
+    private boolean waitsForRoom(Run reader, LedgerView view) {
+        return publisher.status().isFull()
+                && reader.state() == Run.State.COMMITTED
+                && view.remake(reader.id()).isEmpty();
     }
 
     private void delete(Run run, Retention retention) {

@@ -6,6 +6,7 @@ import reckon.coordinator.custody.MissingRuns;
 import reckon.plan.Publication;
 import reckon.warehouse.Failures;
 import reckon.warehouse.Logbook;
+import reckon.warehouse.StagedClaims;
 import reckon.warehouse.TrialOutput;
 import reckon.warehouse.Warehouse;
 
@@ -34,11 +35,11 @@ record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) 
             case Request.RecordFailure(var runId) -> done(() -> new Failures(warehouse.records()).add(runId));
             case Request.CheckPlaceOf(var key) -> done(() -> warehouse.checkPlaceOf(key));
             case Request.CheckWritable _ -> done(warehouse::checkWritable);
-            case Request.MissingFiles(var runId, var files) -> warehouse.missing(runId, files);
+            case Request.MissingFiles(var runId, var files) -> new StagedClaims(warehouse).missing(runId, files);
             case Request.Shows(var run) -> warehouse.shows(run);
             case Request.Find(var key) ->
                 warehouse.find(key).map(found -> new Publication(found.receipt(), found.files()));
-            case Request.Publish(var run) -> done(() -> warehouse.publish(run));
+            case Request.Publish(var run) -> done(() -> new StagedClaims(warehouse).publish(run));
             case Request.Bar(var run) -> warehouse.bar(run);
             case Request.IsBarred(var run) -> warehouse.isBarred(run);
             case Request.Retire(var run) -> done(() -> warehouse.retire(run));

@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.IndexRequests;
+import reckon.api.Request;
 import reckon.api.Route;
 import reckon.coordinator.Leadership;
+import reckon.coordinator.RecordedAnswers;
 import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
 import reckon.ledger.Indexes;
@@ -42,9 +44,7 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                         "/v1/indexes/adopt", request -> Optional.of(adopt(request.bodyAs(IndexRequests.Adopt.class)))),
                 Route.post(
                         "/v1/indexes/*/forget",
-                        request -> Optional.of(forget(
-                                request.argument().toLowerCase(Locale.ROOT),
-                                request.bodyAs(IndexRequests.Forget.class)))));
+                        request -> Optional.of(forget(request.argument().toLowerCase(Locale.ROOT), request))));
     }
 
     private PublishedRuns published() {
@@ -78,8 +78,18 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     }
 
     /** The files go last, and with them any that an interrupted call, or a second adoption, has left for these runs. */
-    private Forgotten forget(String name, IndexRequests.Forget wish) {
+    private Forgotten forget(String name, Request request) {
+        IndexRequests.Forget wish = request.bodyAs(IndexRequests.Forget.class);
         PublishedRuns published = published();
+        List<String> keys = new RecordedAnswers(services.majority())
+                .chosenOnce("forget", request, () -> chosenBy(wish, name, published));
+        requireUnused(name);
+        leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
+        published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
+        return new Forgotten(name, keys);
+    }
+
+    private static List<String> chosenBy(IndexRequests.Forget wish, String name, PublishedRuns published) {
         List<String> holders = published.indexes().entriesOf(name).stream()
                 .filter(entry -> entry.origin() != Indexes.Origin.SKIPPED)
                 .map(entry -> entry.run().key())
@@ -93,13 +103,9 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                     throw new ReckonException(
                             ReckonException.Kind.USAGE, start + " claims in a unique index " + name + ".");
                 });
-        List<String> keys = wish.runs().isEmpty()
+        return wish.runs().isEmpty()
                 ? holders.stream().takeWhile(key -> !key.equals(wish.before())).toList()
                 : Lists.distinct(wish.runs());
-        requireUnused(name);
-        leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
-        published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
-        return new Forgotten(name, keys);
     }
 
     /** The run would lose its night's work, and a committed one could not be made again. */
