@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.Optional;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -373,5 +374,12 @@ final class Membership {
 
     long lastJoinMillis() {
         return lastJoinMillis;
+    }
+
+    /** The worker that had this address, if it is lost, has not left on purpose, and has not come back at another. */
+    Optional<Member> absent(String address) {
+        return Optional.ofNullable(members.get(address))
+                .filter(member -> !member.alive && !member.draining)
+                .filter(member -> member.equals(byId.getOrDefault(member.info.id(), member)));
     }
 }

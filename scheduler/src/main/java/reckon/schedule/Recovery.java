@@ -1,5 +1,7 @@
 package reckon.schedule;
 
+import java.util.stream.Stream;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +54,13 @@ final class Recovery {
             waitForStore(attempt, failure);
             return;
         }
+        Optional<Member> awaited = Retries.isOfTheMachine(kind) && task.unfit.contains(attempt.member)
+                ? absent().filter(other -> task.canRunOn(other) && !task.unfit.contains(other)).findFirst()
+                : Optional.empty();
+        if (awaited.isPresent()) {
+            waitForWorker(awaited.get(), attempt, failure);
+            return;
+        }
         if (kind == Kind.MEMORY) {
             if (Retries.isTooLarge(++task.shortages) && task.live.isEmpty()) {
                 run.shortOfMemory = task.stage;
@@ -81,18 +90,39 @@ final class Recovery {
         }
     }
 
+    private Stream<Member> absent() {
+        return run.shape.roster().stream().flatMap(peer -> run.members.absent(peer.address()).stream());
+    }
+
+    /** Only unfit workers are left for the task. They try it now and then, since they may be mended before the other returns. */
+    private void waitForWorker(Member awaited, Attempt attempt, Report.Failed failure) {
+        bar(attempt.task, attempt.member);
+        if (failure.kind() == Kind.DISK_FULL) {
+            diskFull(attempt.member, failure.cause());
+        }
+        hold(attempt, toReturn(awaited, failure.cause()));
+    }
+
+    private static String toReturn(Member awaited, String fault) {
+        return "worker %s to return, since the others cannot do its work (%s)".formatted(awaited.info.id(), fault);
+    }
+
+    /** The attempt does not count against its task, and the next ones are no progress of the run. */
+    private void hold(Attempt attempt, String waitingFor) {
+        Task task = attempt.task;
+        task.excused++;
+        throttled.put(task, waitingFor);
+        retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
+    }
+
     private void waitForStore(Attempt attempt, Report.Failed failure) {
         Task task = attempt.task;
         boolean isUnreachable = failure.kind() == Kind.UNREACHABLE;
-        task.excused++;
-        throttled.put(
-                task,
-                "the store, which %s (%s)"
-                        .formatted(isUnreachable ? "cannot be reached" : "asks for fewer requests", failure.cause()));
         if (isUnreachable) {
             bar(task, attempt.member);
         }
-        retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
+        hold(attempt, "the store, which %s (%s)"
+                        .formatted(isUnreachable ? "cannot be reached" : "asks for fewer requests", failure.cause()));
         // The fault may be this machine's, until a task has moved and fared no better.
         if (isUnreachable
                 && throttled.keySet().stream().allMatch(held -> held.throttles <= 1)
@@ -118,16 +148,26 @@ final class Recovery {
         }
     }
 
-    /** For people, while a task that the store has turned away has yet to succeed. */
-    Optional<String> awaitedStore() {
+    /** For people, while a task that is held has yet to succeed. */
+    Optional<String> awaited() {
         return throttled.entrySet().stream()
                 .filter(entry -> entry.getKey().throttles > 0)
                 .findFirst()
                 .map(Map.Entry::getValue);
     }
 
+    /** For people, while every live worker's disk is full and another worker is away. */
+    Optional<String> awaitedDisk() {
+        return run.exclusions.areAllFull(run.members.alive())
+                ? absent().findFirst().map(awaited -> toReturn(awaited, "their disks are full"))
+                : Optional.empty();
+    }
+
     void diskFull(Member member, String cause) {
         diskFullCause = "on worker " + member.info.id() + ": " + cause;
+        run.share(member).live.stream()
+                .filter(attempt -> attempt.state == State.WAITING)
+                .forEach(attempt -> attempt.task.excused++);
         exclude(member, Reason.DISK_FULL, "its disk is full");
     }
 
@@ -261,10 +301,12 @@ final class Recovery {
         retries.removeAll(due);
         due.forEach(retry -> lineage.consider(retry.task()));
         followLinks();
-        if (run.exclusions.isOutOfDisk(run.members.alive())) {
+        // Nothing is known of all disks while a worker is away.
+        Collection<Member> everyWorker = awaitedDisk().isPresent() ? List.of() : run.members.alive();
+        if (run.exclusions.isOutOfDisk(everyWorker)) {
             run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
         }
-        for (Member member : run.exclusions.readmit(run.members.alive(), run.now)) {
+        for (Member member : run.exclusions.readmit(everyWorker, run.now)) {
             links.forget(member.address);
             // Its inventory brings back its place and its output.
             run.members.invite(member.address, run.now);

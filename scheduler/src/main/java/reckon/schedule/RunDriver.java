@@ -355,8 +355,8 @@ final class RunDriver {
             return "slots, which a run of higher priority has";
         }
         Task parked = placement.firstParked();
-        return parked == null
-                ? recovery.awaitedStore().orElseGet(() -> RunSummary.waitingFor(run))
-                : "a worker (" + placement.whyParked(parked) + ")";
+        return recovery.awaitedDisk().orElseGet(() -> parked == null
+                ? recovery.awaited().orElseGet(() -> RunSummary.waitingFor(run))
+                : "a worker (" + placement.whyParked(parked) + ")");
     }
 }

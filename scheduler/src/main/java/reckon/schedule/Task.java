@@ -70,7 +70,7 @@ final class Task {
     /** Those of its attempts that lacked memory. */
     int shortages;
 
-    /** Its latest attempts in a row that the store turned away. */
+    /** Its latest attempts in a row that the store turned away, or that only unfit workers could make. */
     int throttles;
 
     int losses;

@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -155,5 +156,44 @@ class UnfitMachinesTest {
         night.simulation.onStart =
                 (worker, _) -> night.simulation.events.after(0.1, () -> night.faults.kill(worker, 0.5, true));
         assertThat(night.run().run.failures).singleElement().asString().contains("after 24 attempts");
+    }
+
+    private static Scenario withTheSoundMachinesAway(boolean isFull, Consumer<Scenario> absence) {
+        Scenario night = new Scenario(ClusterModel.of(3, 1, 1), exchange(3, 0), 1)
+                .whenFinished(0, 2, (s, _) -> absence.accept(s));
+        night.machine(0).diskFull = isFull;
+        night.machine(0).lacksInput = !isFull;
+        return night;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 20, true", "false, 20, true", "true, 1800, false", "false, 1800, false"})
+    void anUnfitMachineFailsNoRunWhileTheOthersRestart(boolean isFull, int seconds, boolean keepsAddress) {
+        Scenario night = withTheSoundMachinesAway(
+                isFull, s -> IntStream.of(1, 2).forEach(sound -> s.faults.kill(s.worker(sound), seconds, keepsAddress)));
+        assertThat(night.runFor(seconds + 600).run.failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMachineThatIsMendedNeedsNoOtherToReturn(boolean isFull) {
+        Scenario night = withTheSoundMachinesAway(isFull, UnfitMachinesTest::loseTheSoundMachines);
+        var run = night.simulation.submit(night.plan, true);
+        assertThat(night.simulation.finish(600)).isFalse();
+        night.machine(0).diskFull = false;
+        night.machine(0).lacksInput = false;
+        assertThat(night.simulation.finish(600)).isTrue();
+        assertThat(run.failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, A disk was full", "false, The input is missing"})
+    void theWaitForSoundMachinesEndsAfterAnHourAndNamesTheFault(boolean isFull, String fault) {
+        Scenario night = withTheSoundMachinesAway(isFull, UnfitMachinesTest::loseTheSoundMachines).runFor(2 * 3600);
+        assertThat(night.run.failures).singleElement().asString().contains("an hour", "to return", fault);
+    }
+
+    private static void loseTheSoundMachines(Scenario night) {
+        IntStream.of(1, 2).forEach(sound -> night.faults.kill(night.worker(sound), Faults.FOR_GOOD, true));
     }
 }

@@ -114,7 +114,7 @@ public final class Exclusions<W> {
         return triesWhenAllFull >= MOST_TRIES_WHEN_ALL_FULL && areAllFull(alive);
     }
 
-    private boolean areAllFull(Collection<W> alive) {
+    public boolean areAllFull(Collection<W> alive) {
         return !alive.isEmpty()
                 && alive.stream().map(excluded::get).allMatch(exclusion -> exclusion != null && exclusion.full);
     }
