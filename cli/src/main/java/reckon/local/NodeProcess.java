@@ -1,5 +1,7 @@
 package reckon.local;
 
+import java.nio.file.StandardOpenOption;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -18,8 +20,11 @@ import reckon.plan.Installation;
 public record NodeProcess(Path cluster, String id, String role) {
     static final String FOLDER = "nodes";
 
-    /** Job control gives the node its own process group, out of reach of the terminal's Ctrl-C and hang-up. */
-    private static final String DETACH = "set -m; nohup \"$@\" >>\"$0\" 2>&1 </dev/null & echo $!";
+    /**
+     * Job control gives the node its own process group, out of reach of the terminal's Ctrl-C and hang-up. The node waits for
+     * a line, which it gets once its id is recorded. So a command that is killed leaves no node that nobody knows of.
+     */
+    private static final String DETACH = "set -m; { read -r && exec nohup \"$@\" </dev/null; } <&0 >>\"$0\" 2>&1 & echo $!; wait";
 
     private static final Duration LONGEST_LOAD = Duration.ofSeconds(10);
 
@@ -75,6 +80,7 @@ public record NodeProcess(Path cluster, String id, String role) {
     /** @param javaOptions come before those of the environment, which therefore win */
     void start(List<String> wrapper, List<String> options, String javaOptions) throws IOException {
         Files.createDirectories(log().getParent());
+        Files.write(log(), new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         Files.createDirectories(pidFile().getParent());
         List<String> detached = new ArrayList<>(List.of("bash", "-c", DETACH, log().toString()));
         detached.addAll(wrapper);
@@ -83,7 +89,12 @@ public record NodeProcess(Path cluster, String id, String role) {
         ProcessBuilder builder = Installation.reckon(detached, arguments).directory(cluster.toFile());
         builder.environment().merge("RECKON_JAVA_OPTIONS", javaOptions, (users, ours) -> ours + " " + users);
         Process starter = builder.start();
-        Files.writeString(pidFile(), new String(starter.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+        try (OutputStream leave = starter.getOutputStream()) {
+            Files.writeString(pidFile(), starter.inputReader(StandardCharsets.UTF_8).readLine());
+            leave.write('\n');
+        } finally {
+            starter.destroy();
+        }
     }
 
     private Path pidFile() {

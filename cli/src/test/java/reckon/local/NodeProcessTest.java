@@ -1,5 +1,8 @@
 package reckon.local;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,5 +28,32 @@ class NodeProcessTest {
             process.destroyForcibly().onExit().join();
         }
         assertThat(node.process()).isEmpty();
+    }
+
+    /** As when the command is killed at that moment. */
+    @Test
+    @Timeout(60)
+    void aNodeWhoseIdWasNotRecordedNeverRuns(@TempDir Path cluster) throws IOException, InterruptedException {
+        NodeProcess node = new NodeProcess(cluster, "worker-1", "worker");
+        Files.createDirectories(cluster.resolve("pids").resolve(node.id()));
+        List<String> standIn = List.of("sh", "-c", "echo running");
+        assertThatIOException().isThrownBy(() -> node.start(standIn, List.of(), ""));
+        awaitEndOf(node);
+        assertThat(node.log()).isEmptyFile();
+
+        Files.delete(cluster.resolve("pids").resolve(node.id()));
+        node.start(standIn, List.of(), "");
+        while (Files.size(node.log()) == 0) {
+            Thread.sleep(10);
+        }
+        assertThat(node.lastPid()).isPresent();
+    }
+
+    private static void awaitEndOf(NodeProcess node) throws InterruptedException {
+        while (!Files.exists(node.log())
+                || ProcessHandle.allProcesses()
+                        .anyMatch(process -> process.info().commandLine().orElse("").contains(node.folder() + " "))) {
+            Thread.sleep(10);
+        }
     }
 }
