@@ -1,5 +1,10 @@
 package reckon.client;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
+import java.net.SocketTimeoutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,6 +29,12 @@ import tools.jackson.databind.JsonNode;
 /** Single requests to one coordinator. HttpURLConnection, because it starts a quarter second sooner than HttpClient. */
 public final class Endpoint {
     public record Response(int status, JsonNode body) {}
+
+    /** A socket takes so much without a reader. */
+    private static final int BUFFERED_BYTES = 16 << 10;
+
+    /** A coordinator reads no request for longer. */
+    private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(1);
 
     private final Address address;
     private final String token;
@@ -64,7 +75,10 @@ public final class Endpoint {
             if (nodes != null && !isKnown) {
                 requireFolderIn(nodes, timeout);
             }
-            return send(path, body, timeout);
+            byte[] bytes = body == null ? null : QuickJson.write(body).getBytes(StandardCharsets.UTF_8);
+            return bytes == null || bytes.length <= BUFFERED_BYTES
+                    ? send(path, bytes, timeout)
+                    : sendWatched(path, bytes, timeout);
         } catch (IOException e) {
             // The next answer may come from another process.
             isKnown = false;
@@ -85,7 +99,27 @@ public final class Endpoint {
         isKnown = self.status() == 200;
     }
 
-    private Response send(String path, @Nullable Object body, Duration timeout) throws IOException {
+    /** Writing has no time-out, so a long body is waited for only while the coordinator answers short questions. */
+    private Response sendWatched(String path, byte[] body, Duration timeout) throws IOException {
+        FutureTask<Response> sending = new FutureTask<>(() -> send(path, body, timeout));
+        Thread.ofPlatform().daemon().start(sending);
+        long giveUp = System.nanoTime() + LONGEST_UPLOAD.toNanos();
+        do {
+            try {
+                return sending.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                var _ = send("/v1/node", null, timeout);
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                break;
+            }
+        } while (System.nanoTime() - giveUp < 0);
+        throw new SocketTimeoutException(address + " did not take the request");
+    }
+
+    private Response send(String path, byte @Nullable [] body, Duration timeout) throws IOException {
         URI uri = URI.create((tls == null ? "http://" : "https://") + address + path);
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secure) {
@@ -102,7 +136,7 @@ public final class Endpoint {
             connection.setDoOutput(true);
             connection.setRequestProperty("Content-Type", "application/json");
             try (OutputStream request = connection.getOutputStream()) {
-                request.write(QuickJson.write(body).getBytes(StandardCharsets.UTF_8));
+                request.write(body);
             }
         }
         int status = connection.getResponseCode();
