@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +112,7 @@ final class ClusterOptions {
                 Layout.Size size = own.size();
                 LocalCluster started = forRepair
                         ? LocalCluster.startForRepair(own.folder(), size)
-                        : LocalCluster.start(own.folder(), size, List.of());
+                        : LocalCluster.startForUse(own.folder(), size);
                 return work.apply(started.client(PATIENCE));
             } finally {
                 try (var alone = users.tryLock(0, 1, false)) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import reckon.client.Endpoint;
-import reckon.client.NoMajorityException;
+import reckon.client.UnknownOutcomeException;
 import reckon.net.Release;
 import reckon.plan.ReckonException;
 
@@ -27,7 +27,7 @@ import reckon.plan.ReckonException;
             "0:done",
             "1:the run failed",
             "2:bad usage or a bad pipeline",
-            "3:no majority could be reached, so the outcome is unknown; repeat the command with the same key"
+            "3:no majority or no store could be reached, so the outcome is unknown; repeat the command with the same key"
         })
 public final class Main {
     static final int DONE = 0;
@@ -134,7 +134,8 @@ public final class Main {
 
     private static int report(Exception failure, boolean json) {
         return switch (failure) {
-            case NoMajorityException e -> report(UNKNOWN, e.getMessage(), json);
+            case UnknownOutcomeException e -> report(UNKNOWN, e.getMessage(), json);
+            case ReckonException e when e.kind().isOfTheStore() -> report(UNKNOWN, e.getMessage(), json);
             case ReckonException e ->
                 report(e.kind() == ReckonException.Kind.USAGE ? USAGE : FAILED, e.getMessage(), json);
             case UncheckedIOException e when e.getCause() != null -> report(e.getCause(), json);

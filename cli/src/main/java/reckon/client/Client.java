@@ -169,7 +169,7 @@ public final class Client {
                         }
                         if (response.body().has("store_unavailable")) {
                             // The leader has answered, so this is no lack of a majority.
-                            throw new ReckonException(ReckonException.Kind.DATA, error);
+                            throw new ReckonException(ReckonException.Kind.UNREACHABLE, error);
                         }
                         troubles.put(endpoint.address(), error);
                     }

@@ -1,7 +1,7 @@
 package reckon.client;
 
-/** No coordinator answered for a majority, so whatever was asked may or may not have happened. */
-public final class NoMajorityException extends RuntimeException {
+/** No coordinator answered for a majority. */
+public final class NoMajorityException extends UnknownOutcomeException {
     private static final long serialVersionUID = 1;
 
     NoMajorityException(String detail) {

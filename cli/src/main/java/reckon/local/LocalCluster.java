@@ -23,10 +23,12 @@ import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
 import reckon.input.store.InputRoots;
+import reckon.local.Readiness.Need;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.net.Release;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Warehouse;
 
@@ -114,22 +116,30 @@ public final class LocalCluster {
     /** @param warehouse fixed at the first start; null for the one that the cluster has, or else the usual one */
     public static LocalCluster start(Path folder, Layout.Size size, @Nullable String warehouse, List<String> wrapper)
             throws IOException {
-        return start(folder, size, warehouse, wrapper, false);
+        return start(folder, size, warehouse, wrapper, Need.EVERY_NODE);
+    }
+
+    /** Starts the nodes that are down, and waits only for those. */
+    public static LocalCluster startForUse(Path folder, Layout.Size size) throws IOException {
+        return start(folder, size, null, List.of(), Need.USE);
     }
 
     /** Also returns if all nodes are up and wait for an operator. */
     public static LocalCluster startForRepair(Path folder, Layout.Size size) throws IOException {
-        return start(folder, size, null, List.of(), true);
+        return start(folder, size, null, List.of(), Need.REPAIR);
     }
 
     private static LocalCluster start(
-            Path folder, Layout.Size size, @Nullable String warehouse, List<String> wrapper, boolean forRepair)
+            Path folder, Layout.Size size, @Nullable String warehouse, List<String> wrapper, Need need)
             throws IOException {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(folder));
         try (FileChannel turn = FileChannel.open(folder.resolve("start.lock"), CREATE, WRITE);
                 var _ = turn.lock()) {
-            cluster.startNodes(size, warehouse, wrapper);
-            new Readiness(cluster, forRepair).await();
+            cluster.arrange(size, warehouse);
+            List<NodeProcess> down =
+                    Lists.filter(cluster.nodes(), node -> node.process().isEmpty());
+            cluster.startMissing(wrapper);
+            new Readiness(cluster, need).await(down);
         }
         return cluster;
     }
@@ -166,7 +176,7 @@ public final class LocalCluster {
         return view.majority() && view.runs().valueStream().allMatch(Client::hasEnded);
     }
 
-    private void startNodes(Layout.Size size, @Nullable String warehouse, List<String> wrapper) throws IOException {
+    private void arrange(Layout.Size size, @Nullable String warehouse) throws IOException {
         if (warehouse != null && storedLayout().isPresent() && !warehouse.equals(warehouse())) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
@@ -205,7 +215,6 @@ public final class LocalCluster {
             new LocalCoordinators(nodes("coordinator", layout.coordinators().size()), layout).initialize(credentials());
         }
         store(layout);
-        startMissing(wrapper);
     }
 
     public void store(Layout layout) throws IOException {

@@ -1,13 +1,13 @@
 package reckon.local;
 
-import java.nio.file.StandardOpenOption;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +24,8 @@ public record NodeProcess(Path cluster, String id, String role) {
      * Job control gives the node its own process group, out of reach of the terminal's Ctrl-C and hang-up. The node waits for
      * a line, which it gets once its id is recorded. So a command that is killed leaves no node that nobody knows of.
      */
-    private static final String DETACH = "set -m; { read -r && exec nohup \"$@\" </dev/null; } <&0 >>\"$0\" 2>&1 & echo $!; wait";
+    private static final String DETACH =
+            "set -m; { read -r && exec nohup \"$@\" </dev/null; } <&0 >>\"$0\" 2>&1 & echo $!; wait";
 
     private static final Duration LONGEST_LOAD = Duration.ofSeconds(10);
 
@@ -90,7 +91,8 @@ public record NodeProcess(Path cluster, String id, String role) {
         builder.environment().merge("RECKON_JAVA_OPTIONS", javaOptions, (users, ours) -> ours + " " + users);
         Process starter = builder.start();
         try (OutputStream leave = starter.getOutputStream()) {
-            Files.writeString(pidFile(), starter.inputReader(StandardCharsets.UTF_8).readLine());
+            Files.writeString(
+                    pidFile(), starter.inputReader(StandardCharsets.UTF_8).readLine());
             leave.write('\n');
         } finally {
             starter.destroy();

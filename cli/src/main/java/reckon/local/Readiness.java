@@ -7,26 +7,34 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import reckon.client.ClusterView;
+import reckon.client.UnknownOutcomeException;
 import reckon.plan.ReckonException;
 
-/** Waits until every node of a local cluster takes part in it. */
+/** Waits until the nodes of a local cluster take part in it. */
 final class Readiness {
+    enum Need {
+        EVERY_NODE,
+        /** The nodes that were just started. A command can do without any other, as on a real cluster. */
+        USE,
+        /** The same, or that all nodes are up and none can go on without an operator. */
+        REPAIR
+    }
+
     private static final Duration LIMIT = Duration.ofSeconds(90);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final int STUCK_POLLS = 30;
     private static final int LOG_LINES = 5;
 
     private final LocalCluster cluster;
-    private final boolean forRepair;
+    private final Need need;
 
-    /** @param forRepair whether it is enough that all nodes are up, if none can go on without an operator */
-    Readiness(LocalCluster cluster, boolean forRepair) {
+    Readiness(LocalCluster cluster, Need need) {
         this.cluster = cluster;
-        this.forRepair = forRepair;
+        this.need = need;
     }
 
-    void await() throws IOException {
-        List<NodeProcess> nodes = cluster.nodes();
+    void await(List<NodeProcess> started) throws IOException {
+        List<NodeProcess> nodes = need == Need.EVERY_NODE ? cluster.nodes() : started;
         long giveUp = System.nanoTime() + LIMIT.plusSeconds(nodes.size()).toNanos();
         int stuckPolls = 0;
         while (true) {
@@ -53,7 +61,7 @@ final class Readiness {
             // Only when all have started and none can go on is there nothing to wait for.
             boolean stuck = view.nodes().stream().allMatch(ClusterView.Node::blocked);
             stuckPolls = stuck ? stuckPolls + 1 : 0;
-            if (stuckPolls > STUCK_POLLS && forRepair) {
+            if (stuckPolls > STUCK_POLLS && need == Need.REPAIR) {
                 return;
             }
             if (stuckPolls > STUCK_POLLS || System.nanoTime() - giveUp > 0) {
@@ -79,7 +87,11 @@ final class Readiness {
                 && view.node(process.id()).map(ClusterView.Node::waitingFor).isPresent();
     }
 
-    private static ReckonException failure(NodeProcess node, String what) {
-        return new ReckonException(ReckonException.Kind.TRANSIENT, node.id() + " " + what);
+    /** A command that only needs the cluster has learnt nothing of its run. */
+    private RuntimeException failure(NodeProcess node, String what) {
+        String message = node.id() + " " + what;
+        return need == Need.EVERY_NODE
+                ? new ReckonException(ReckonException.Kind.TRANSIENT, message)
+                : new UnknownOutcomeException(message);
     }
 }

@@ -37,8 +37,10 @@ class SilentCoordinatorTest {
         leader = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
                 int received = exchange.getRequestBody().readAllBytes().length;
-                boolean isKnown = "Bearer right".equals(exchange.getRequestHeaders().getFirst("Authorization"));
-                byte[] body = (isKnown ? "{\"bytes\":" + received + "}" : "{\"error\":\"the token is wrong\"}").getBytes(UTF_8);
+                boolean isKnown =
+                        "Bearer right".equals(exchange.getRequestHeaders().getFirst("Authorization"));
+                byte[] body = (isKnown ? "{\"bytes\":" + received + "}" : "{\"error\":\"the token is wrong\"}")
+                        .getBytes(UTF_8);
                 exchange.sendResponseHeaders(isKnown ? 200 : 401, body.length);
                 exchange.getResponseBody().write(body);
             }
@@ -54,7 +56,8 @@ class SilentCoordinatorTest {
     @Test
     void aLongRequestPassesOverACoordinatorThatReadsNothing() throws IOException {
         try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            Client client = client("right", paused.getLocalPort(), leader.getAddress().getPort());
+            Client client =
+                    client("right", paused.getLocalPort(), leader.getAddress().getPort());
             assertThat(client.post("/v1/runs", LONG_REQUEST).path("bytes").asInt())
                     .isEqualTo(LIST_BYTES + "{'expect':''}".length());
         }
@@ -69,7 +72,9 @@ class SilentCoordinatorTest {
     private Client client(String token, int... ports) throws IOException {
         Files.writeString(folder.resolve("token"), token);
         return new Client(
-                IntStream.of(ports).mapToObj(port -> new Address("127.0.0.1", port)).toList(),
+                IntStream.of(ports)
+                        .mapToObj(port -> new Address("127.0.0.1", port))
+                        .toList(),
                 new Credentials(folder),
                 Duration.ofSeconds(20));
     }

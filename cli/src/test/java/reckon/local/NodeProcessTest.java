@@ -1,14 +1,14 @@
 package reckon.local;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeProcessTest {
@@ -52,7 +52,8 @@ class NodeProcessTest {
     private static void awaitEndOf(NodeProcess node) throws InterruptedException {
         while (!Files.exists(node.log())
                 || ProcessHandle.allProcesses()
-                        .anyMatch(process -> process.info().commandLine().orElse("").contains(node.folder() + " "))) {
+                        .anyMatch(process ->
+                                process.info().commandLine().orElse("").contains(node.folder() + " "))) {
             Thread.sleep(10);
         }
     }

@@ -1,8 +1,7 @@
 package reckon.schedule;
 
-import java.util.stream.Stream;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Report;
 import reckon.schedule.AttemptView.State;
@@ -55,7 +55,8 @@ final class Recovery {
             return;
         }
         Optional<Member> awaited = Retries.isOfTheMachine(kind) && task.unfit.contains(attempt.member)
-                ? absent().filter(other -> task.canRunOn(other) && !task.unfit.contains(other)).findFirst()
+                ? absent().filter(other -> task.canRunOn(other) && !task.unfit.contains(other))
+                        .findFirst()
                 : Optional.empty();
         if (awaited.isPresent()) {
             waitForWorker(awaited.get(), attempt, failure);
@@ -121,7 +122,9 @@ final class Recovery {
         if (isUnreachable) {
             bar(task, attempt.member);
         }
-        hold(attempt, "the store, which %s (%s)"
+        hold(
+                attempt,
+                "the store, which %s (%s)"
                         .formatted(isUnreachable ? "cannot be reached" : "asks for fewer requests", failure.cause()));
         // The fault may be this machine's, until a task has moved and fared no better.
         if (isUnreachable

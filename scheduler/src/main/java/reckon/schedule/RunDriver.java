@@ -355,8 +355,9 @@ final class RunDriver {
             return "slots, which a run of higher priority has";
         }
         Task parked = placement.firstParked();
-        return recovery.awaitedDisk().orElseGet(() -> parked == null
-                ? recovery.awaited().orElseGet(() -> RunSummary.waitingFor(run))
-                : "a worker (" + placement.whyParked(parked) + ")");
+        return recovery.awaitedDisk()
+                .orElseGet(() -> parked == null
+                        ? recovery.awaited().orElseGet(() -> RunSummary.waitingFor(run))
+                        : "a worker (" + placement.whyParked(parked) + ")");
     }
 }

@@ -1,9 +1,9 @@
 package reckon.simulator;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,7 +170,8 @@ class UnfitMachinesTest {
     @CsvSource({"true, 20, true", "false, 20, true", "true, 1800, false", "false, 1800, false"})
     void anUnfitMachineFailsNoRunWhileTheOthersRestart(boolean isFull, int seconds, boolean keepsAddress) {
         Scenario night = withTheSoundMachinesAway(
-                isFull, s -> IntStream.of(1, 2).forEach(sound -> s.faults.kill(s.worker(sound), seconds, keepsAddress)));
+                isFull,
+                s -> IntStream.of(1, 2).forEach(sound -> s.faults.kill(s.worker(sound), seconds, keepsAddress)));
         assertThat(night.runFor(seconds + 600).run.failures).isEmpty();
     }
 
@@ -189,7 +190,8 @@ class UnfitMachinesTest {
     @ParameterizedTest
     @CsvSource({"true, A disk was full", "false, The input is missing"})
     void theWaitForSoundMachinesEndsAfterAnHourAndNamesTheFault(boolean isFull, String fault) {
-        Scenario night = withTheSoundMachinesAway(isFull, UnfitMachinesTest::loseTheSoundMachines).runFor(2 * 3600);
+        Scenario night = withTheSoundMachinesAway(isFull, UnfitMachinesTest::loseTheSoundMachines)
+                .runFor(2 * 3600);
         assertThat(night.run.failures).singleElement().asString().contains("an hour", "to return", fault);
     }
 
