@@ -75,13 +75,13 @@ class KnownInputIssuesTest {
             delimiter = '~',
             quoteCharacter = '`',
             value = {
-                "Who,City/Acme,Kiel//Depot,Manager/North,Ann~3",
-                "Acme,Kiel/Beta,Ulm~1",
-                "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7~9"
+                "a first record of words is taken for the header~Acme,Kiel/Beta,Ulm~2",
+                "a subtotal of a few records has no label~who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7~8"
             })
-    void everyLineAfterTheHeaderThatFitsIsARecord(String text, int records) throws IOException {
+    void aFileWithTwoMeaningsIsReadAsMeantOrRefused(String bug, String text, int records) throws IOException {
         write("a.csv", text);
-        assertThat(rows("a.csv")).isEqualTo(records);
+        int found = rows("a.csv");
+        ExpectedToFail.because(bug, () -> assertThat(found).isEqualTo(records));
     }
 
     @Test
@@ -93,15 +93,19 @@ class KnownInputIssuesTest {
                 .hasMessageContaining("Depot");
 
         try (InProcess engine = new InProcess(folder)) {
-            Files.writeString(Files.createDirectories(engine.input()).resolve("a.csv"), "who|kg\na|1.250\nb|2.500\n");
-            Map.of("", "3.75", ", thousands = '.', decimal_separator = ','", "3750.0")
-                    .forEach((options, sum) -> {
-                        InProcess.Run run = engine.run(
-                                "CREATE TABLE t AS SELECT sum(kg)::DOUBLE FROM read_csv('a.csv'" + options + ")",
-                                InProcess.OPTIONS);
-                        assertThat(RunningCluster.rows("FROM '" + run.output() + "/t/*.parquet'"))
-                                .containsExactly(sum);
-                    });
+            Files.writeString(Files.createDirectories(engine.input()).resolve("a.csv"), "who,kg\na,1.250\nb,2.500\n");
+            Function<String, List<String>> sum = options -> RunningCluster.rows("FROM '"
+                    + engine.run(
+                                    "CREATE TABLE t AS SELECT sum(kg)::DOUBLE FROM read_csv('a.csv'" + options + ")",
+                                    InProcess.OPTIONS)
+                            .output()
+                    + "/t/*.parquet'");
+            assertThat(sum.apply(", thousands = '.', decimal_separator = ',', delim = ','"))
+                    .containsExactly("3750.0");
+            List<String> undeclared = sum.apply("");
+            ExpectedToFail.because(
+                    "beside commas, a point marks decimals",
+                    () -> assertThat(undeclared).containsExactly("3750.0"));
         }
     }
 
@@ -118,11 +122,12 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void onlyAListShowsACopyOfAFewRowsUnderAnUnrelatedName() throws IOException {
+    void aCopyOfAFewRowsUnderAnUnrelatedNameIsRefused() throws IOException {
         Files.copy(write("upload-8f3a.csv", "id/1/2/"), root.resolve("upload-91bc.csv"));
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
             Source source = catalog.pin(spec("*.csv"));
-            catalog.refuseCopies(source, false, files());
+            assertThatThrownBy(() -> catalog.refuseCopies(source, false, files()))
+                    .hasMessageContaining("is a copy of");
             assertRefused(source, new ExpectedFile("upload-8f3a.csv", null), "upload-91bc.csv is not in the list");
         }
     }
@@ -136,7 +141,10 @@ class KnownInputIssuesTest {
     void onlyAListShowsThatAnUnseenWriterHasStalled() throws IOException {
         write("a.csv", "id/1/");
         Source source = pin("a.csv");
-        new Delivery(files(), List.of()).requireFinished(List.of(source));
+        Throwable unlisted = catchThrowable(() -> new Delivery(files(), List.of()).requireFinished(List.of(source)));
+        ExpectedToFail.because(
+                "the start of a CSV file is a valid file",
+                () -> assertThat(unlisted).isNotNull());
         assertRefused(source, new ExpectedFile("a.csv", 7L), "has 5 bytes instead of 7");
         assertRefused(source, new ExpectedFile("a.csv", null, DigestUtils.md5Hex("id\n1\n2\n")), "has the checksum");
     }
@@ -156,7 +164,9 @@ class KnownInputIssuesTest {
         ExpectedFile sent =
                 new ExpectedFile("a.parquet", Files.size(file), DigestUtils.sha256Hex(Files.readAllBytes(file)));
         Files.writeString(file, Files.readString(file, ISO_8859_1).replace("v500", "v501"), ISO_8859_1);
-        assertThat(rows("a.parquet")).isEqualTo(1000);
+        Throwable unlisted = catchThrowable(() -> rows("a.parquet"));
+        ExpectedToFail.because(
+                "the damaged file is a valid one", () -> assertThat(unlisted).isNotNull());
         assertRefused(pin("a.parquet"), sent, "a.parquet has the checksum");
     }
 

@@ -164,14 +164,21 @@ class CsvEndLinesTest extends InputFixture {
     @ValueSource(
             strings = {
                 "who,city/Acme,Kiel//Beta,Ulm/Gamma,Bonn",
-                "Who,City/Acme,Kiel//Beta,Ulm/Gamma,Bonn",
                 "who,city//Acme,Kiel//Beta,Ulm//gamma,bonn",
                 "id,city/S1,Kiel//S2,ulm/S3,Bonn",
-                "Who,Zone/DHL,North/UPS,North//Hermes,South",
                 "who,zone//DHL,north//acme,south//beta,west"
             })
     void aBlankLineBetweenRecordsStartsNoTable(String text) throws Exception {
         input.write("a.csv", text.replace('/', '\n'));
         assertThat(input.scan(input.pin("a.csv"))).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"Who,City/Acme,Kiel//Depot,Manager/North,Ann", "Who,Zone/DHL,North/UPS,North//Hermes,South"})
+    void wordsInTheHeadersStyleBelowABlankLineNeedADeclaration(String text) throws Exception {
+        input.write("a.csv", text.replace('/', '\n'));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv")), "second table");
+        assertThat(input.scan(input.pin("a.csv", "only_records", "true"))).hasSize(3);
     }
 }

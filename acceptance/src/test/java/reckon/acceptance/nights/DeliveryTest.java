@@ -91,7 +91,10 @@ class DeliveryTest {
         assertThat(office.submit("first", sql).path("error").asString()).contains("orders_", "NULL");
 
         Files.copy(Files.writeString(orders.resolve("8f3a.csv"), records.formatted("")), orders.resolve("91bc.csv"));
-        assertThat(office.submit("second", sql).path("error").asString())
+        assertThat(office.submit("unlisted", sql).path("error").asString()).contains("is a copy of");
+        assertThat(office.submit("second", sql, "expect", expected("orders/8f3a.csv", "orders/91bc.csv"))
+                        .path("error")
+                        .asString())
                 .contains("orders_")
                 .doesNotContain("NULL");
 

@@ -56,6 +56,7 @@ public final class Catalog implements AutoCloseable {
     private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> delivered = new ConcurrentHashMap<>();
+    private final Map<SourceSpec, List<Source.Field>> folderKeys = new ConcurrentHashMap<>();
     private EarlierRuns published = (_, _) -> List.of();
     private final Map<SourceSpec, Source> outlines = new HashMap<>();
     private final Map<SourceSpec, TableSource> opened = new HashMap<>();
@@ -298,6 +299,7 @@ public final class Catalog implements AutoCloseable {
         Pins pins = new Pins(source);
         Copies.refuse(
                 delivered.getOrDefault(source.spec(), List.of()),
+                folderKeys.getOrDefault(source.spec(), List.of()),
                 source.spec().format(),
                 listed || source.fields().stream().anyMatch(field -> pins.isFilename(field.name())),
                 files);
@@ -325,7 +327,9 @@ public final class Catalog implements AutoCloseable {
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
         AgreedFile.requireReadable(found, surveys, holders, _ -> true);
         listing.add(requestFor(spec), found);
-        List<AgreedFile> files = matches(Glob.allOf(spec), found);
+        requireMatches(Glob.allOf(spec), found);
+        Links links = new Links(found);
+        List<AgreedFile> files = links.files();
         Copies.refusePacked(files);
         HivePartitions.refuseHiddenKeys(files, spec);
         delivered.put(spec, files);
@@ -334,6 +338,8 @@ public final class Catalog implements AutoCloseable {
                 AgreedFile.examples(files).stream().filter(AgreedFile::hasRows).toList());
         List<AgreedFile> keyed = HivePartitions.deciding(files);
         List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);
+        links.requireOneValue(partitions);
+        folderKeys.put(spec, partitions);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
         doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, partitions, options));
@@ -382,7 +388,7 @@ public final class Catalog implements AutoCloseable {
         return mounted == 0;
     }
 
-    private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> files) {
+    private void requireMatches(List<Glob> globs, List<AgreedFile> files) {
         for (Glob glob : globs) {
             // The first plan has not pinned the files that a glob found only as links to others.
             if (files.stream()
@@ -400,7 +406,6 @@ public final class Catalog implements AutoCloseable {
                         new NoSuchFileException(input));
             }
         }
-        return Copies.withoutLinked(files);
     }
 
     /** The source's fields in a few thousand of its rows, always the same ones. */

@@ -3,14 +3,11 @@ package reckon.input.catalog;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -19,21 +16,33 @@ import reckon.input.catalog.CopyNames.Pair;
 import reckon.input.csv.Unpacked.Start;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec.Format;
 
 /**
- * Sees to it that one source reads a file once, however it is linked, packed or copied. Equal bytes in folders with other
- * keys are other rows.
+ * Sees to it that one source reads a file once, however it is packed or copied. Equal bytes are other rows only where
+ * their folders give a column of the source other values.
  */
 public final class Copies {
     /** Nearly all files that differ do so within their first bytes. */
     private static final long START_BYTES = 16 << 10;
 
-    /** Fewer rows can be equal in two files by themselves, as the fixed fees of two depots are. */
+    /** So many equal rows show a copy, even if the last one then goes on otherwise. */
     private static final int TELLING_ROWS = 10;
 
-    private static final String IF_BOTH_COUNT = "list both with --expect, or read the column that filename = true adds";
+    static final String IF_BOTH_COUNT = "list both with --expect, or read the column that filename = true adds";
+
+    private record Starts(Pair pair, Start original, Start copy) {
+        boolean haveOneLength() {
+            return original.bytes() == copy.bytes();
+        }
+
+        boolean agree() {
+            return original.digest().equals(copy.digest())
+                    && (original.endsInsideALine() == copy.endsInsideALine() || mayBeCutShort(pair));
+        }
+    }
 
     private Copies() {}
 
@@ -47,49 +56,6 @@ public final class Copies {
         return dot >= 0 && (ending.equalsIgnoreCase("gz") || ending.equalsIgnoreCase("zst"))
                 ? path.substring(0, dot)
                 : path;
-    }
-
-    /** Keeps of the paths to one file its own, or else the first. Links that may each stand for a delivery are refused. */
-    static List<AgreedFile> withoutLinked(List<AgreedFile> files) {
-        if (files.stream().allMatch(file -> file.origin().target().isEmpty())) {
-            return files;
-        }
-        Map<String, List<AgreedFile>> kept = new HashMap<>();
-        Set<String> dropped = new HashSet<>();
-        Comparator<AgreedFile> directFirst = Comparator.<AgreedFile, Boolean>comparing(
-                        file -> !file.origin().target().isEmpty())
-                .thenComparing(file -> !file.origin().link().isEmpty());
-        for (AgreedFile file : files.stream().sorted(directFirst).toList()) {
-            String path = file.file().path();
-            List<AgreedFile> others = kept.computeIfAbsent(
-                    file.origin().target().isEmpty() ? path : file.origin().target(), _ -> new ArrayList<>());
-            others.stream()
-                    .filter(other -> hasKeysOf(other.file().path(), path))
-                    .findFirst()
-                    .ifPresentOrElse(
-                            other -> {
-                                requireAlias(file, other);
-                                dropped.add(path);
-                            },
-                            () -> others.add(file));
-        }
-        return Lists.filter(files, file -> !dropped.contains(file.file().path()));
-    }
-
-    /** As {@code latest.csv} is of the file beside it, and {@code depot8.csv} is not of {@code depot7.csv}. */
-    private static void requireAlias(AgreedFile file, AgreedFile kept) {
-        String link = file.origin().link();
-        String path = file.file().path();
-        String other = kept.file().path();
-        boolean peers =
-                !kept.origin().link().isEmpty() || path.replaceAll("\\d+", "0").equals(other.replaceAll("\\d+", "0"));
-        if (file.hasRows() && !link.isEmpty() && !link.equals(kept.origin().link()) && peers) {
-            throw new ReckonException(
-                    DATA,
-                    path + " is a link to the same file as " + other
-                            + ", so its rows can count once or twice. Remove one. If they should count twice, make each a file of its own, and "
-                            + IF_BOTH_COUNT + ".");
-        }
     }
 
     private static boolean hasKeysOf(String outer, String inner) {
@@ -113,33 +79,34 @@ public final class Copies {
         }
     }
 
-    /** @param toldApart whether the run says that each file counts, so that it takes a name or a hard link to doubt one */
-    static void refuse(List<AgreedFile> all, Format format, boolean toldApart, InputFiles input) {
+    /**
+     * @param keys the columns that the source takes from its folders
+     * @param toldApart whether the run says that each file counts, so that it takes a name or a hard link to doubt one
+     */
+    static void refuse(
+            List<AgreedFile> all, List<Source.Field> keys, Format format, boolean toldApart, InputFiles input) {
         List<AgreedFile> files = all.stream().filter(AgreedFile::hasRows).toList();
-        refuseRelated(files, format, input);
+        Map<String, String> folders = new HashMap<>();
+        Function<PinnedFile, String> pathOf = file -> {
+            int name = file.path().lastIndexOf('/') + 1;
+            return folders.computeIfAbsent(
+                            file.path().substring(0, name), folder -> HivePartitions.respelt(folder, keys))
+                    + file.path().substring(name);
+        };
+        refuseRelated(files, pathOf, format, input);
         if (!toldApart) {
-            refuseEqual(files, input);
+            refuseEqual(files, file -> keys.isEmpty() ? Map.of() : HivePartitions.keysOf(pathOf.apply(file)), input);
         }
     }
 
-    private static void refuseEqual(List<AgreedFile> files, InputFiles input) {
-        Map<List<Object>, List<PinnedFile>> byGlimpse = new LinkedHashMap<>();
-        for (AgreedFile file : files) {
-            if (file.file().rows() >= TELLING_ROWS && file.origin().glimpse() != 0) {
-                byGlimpse
-                        .computeIfAbsent(
-                                List.of(
-                                        file.origin().glimpse(),
-                                        HivePartitions.keysOf(file.file().path())),
-                                _ -> new ArrayList<>())
-                        .add(file.file());
-            }
-        }
-        List<List<PinnedFile>> groups = byGlimpse.values().stream()
-                .flatMap(group -> {
-                    boolean packed = group.stream().anyMatch(file -> isPacked(file.path()));
-                    return groupsOf(group, file -> packed ? 0 : file.bytes());
-                })
+    private static void refuseEqual(
+            List<AgreedFile> files, Function<PinnedFile, Map<String, String>> keysOf, InputFiles input) {
+        List<List<PinnedFile>> groups = Lists.grouped(
+                        Lists.filter(files, file -> file.origin().glimpse() != 0),
+                        file -> List.of(file.origin().glimpse(), keysOf.apply(file.file())))
+                .stream()
+                .filter(group -> group.size() > 1)
+                .map(group -> Lists.map(group, AgreedFile::file))
                 .toList();
         for (List<PinnedFile> group : withEqualStarts(groups, START_BYTES, input)) {
             // Two settle most groups, and spare reading the rest.
@@ -177,16 +144,19 @@ public final class Copies {
     }
 
     /** Where a name or a hard link suggests a copy, the bytes decide, however few they are. */
-    private static void refuseRelated(List<AgreedFile> files, Format format, InputFiles input) {
-        List<Pair> pairs = Stream.concat(CopyNames.among(Lists.map(files, AgreedFile::file)).stream(), hardLinks(files))
-                .filter(pair -> hasKeysOf(pair.original().path(), pair.copy().path())
-                        || hasKeysOf(pair.copy().path(), pair.original().path()))
+    private static void refuseRelated(
+            List<AgreedFile> files, Function<PinnedFile, String> pathOf, Format format, InputFiles input) {
+        List<Pair> pairs = Stream.concat(
+                        CopyNames.among(Lists.map(files, AgreedFile::file), pathOf).stream(), hardLinks(files, pathOf))
+                .filter(pair -> hasKeysOf(pathOf.apply(pair.original()), pathOf.apply(pair.copy()))
+                        || hasKeysOf(pathOf.apply(pair.copy()), pathOf.apply(pair.original())))
                 .filter(pair -> format == Format.CSV
                         || pair.original().bytes() == pair.copy().bytes())
                 .toList();
-        for (Pair pair : alike(pairs, START_BYTES, input)) {
-            if (!alike(List.of(pair), Long.MAX_VALUE, input).isEmpty()) {
-                boolean equal = pair.original().bytes() == pair.copy().bytes() || commonBytes(pair) == Long.MAX_VALUE;
+        for (Pair pair : alike(startsOf(pairs, _ -> START_BYTES, input), input)) {
+            List<Starts> whole = startsOf(List.of(pair), _ -> Long.MAX_VALUE, input);
+            if (!alike(whole, input).isEmpty()) {
+                boolean equal = whole.getFirst().haveOneLength();
                 throw new ReckonException(
                         DATA,
                         pair.copy().path() + " is a copy of " + pair.original().path()
@@ -198,15 +168,12 @@ public final class Copies {
         }
     }
 
-    private static Stream<Pair> hardLinks(List<AgreedFile> files) {
+    private static Stream<Pair> hardLinks(List<AgreedFile> files, Function<PinnedFile, String> pathOf) {
         Map<List<Object>, PinnedFile> first = new HashMap<>();
         List<Pair> pairs = new ArrayList<>();
         for (AgreedFile file : files) {
             PinnedFile other = first.putIfAbsent(
-                    List.of(
-                            file.origin().stamp(),
-                            HivePartitions.keysOf(file.file().path())),
-                    file.file());
+                    List.of(file.origin().stamp(), HivePartitions.keysOf(pathOf.apply(file.file()))), file.file());
             if (other != null && file.origin().stamp() != 0) {
                 pairs.add(new Pair(other, file.file()));
             }
@@ -214,28 +181,36 @@ public final class Copies {
         return pairs.stream();
     }
 
-    /** Those whose files agree in so many bytes, or as far as the shorter goes. */
-    private static List<Pair> alike(List<Pair> pairs, long mostBytes, InputFiles input) {
+    /** Those that agree as far as the shorter start goes. Only reading shows how long a packed file is. */
+    private static List<Pair> alike(List<Starts> found, InputFiles input) {
+        Map<Pair, Long> shorter = new LinkedHashMap<>();
+        for (Starts starts : Lists.filter(found, each -> !each.haveOneLength())) {
+            shorter.put(
+                    starts.pair(),
+                    Math.min(starts.original().bytes(), starts.copy().bytes()));
+        }
+        List<Starts> cut = startsOf(List.copyOf(shorter.keySet()), pair -> shorter.getOrDefault(pair, 0L), input);
+        return Stream.concat(found.stream(), cut.stream())
+                .filter(Starts::agree)
+                .map(Starts::pair)
+                .toList();
+    }
+
+    private static List<Starts> startsOf(List<Pair> pairs, Function<Pair, Long> bytes, InputFiles input) {
         Map<PinnedFile, List<Long>> starts = new HashMap<>();
         for (Pair pair : pairs) {
             for (PinnedFile file : List.of(pair.original(), pair.copy())) {
                 List<Long> lengths = starts.computeIfAbsent(file, _ -> new ArrayList<>());
-                if (!lengths.contains(Math.min(mostBytes, commonBytes(pair)))) {
-                    lengths.add(Math.min(mostBytes, commonBytes(pair)));
+                if (!lengths.contains(bytes.apply(pair))) {
+                    lengths.add(bytes.apply(pair));
                 }
             }
         }
         Map<String, List<Start>> found = input.startsOf(starts);
         BiFunction<PinnedFile, Pair, Start> start = (file, pair) -> Objects.requireNonNull(found.get(file.path()))
-                .get(Objects.requireNonNull(starts.get(file)).indexOf(Math.min(mostBytes, commonBytes(pair))));
-        return pairs.stream()
-                .filter(pair -> {
-                    Start one = start.apply(pair.original(), pair);
-                    Start other = start.apply(pair.copy(), pair);
-                    return one.digest().equals(other.digest())
-                            && (one.endsInsideALine() == other.endsInsideALine() || mayBeCutShort(pair));
-                })
-                .toList();
+                .get(Objects.requireNonNull(starts.get(file)).indexOf(bytes.apply(pair)));
+        return Lists.map(
+                pairs, pair -> new Starts(pair, start.apply(pair.original(), pair), start.apply(pair.copy(), pair)));
     }
 
     /** The shorter file ends inside a line of the longer. That can also be another value, as 100 is beside 1000. */
@@ -243,11 +218,5 @@ public final class Copies {
         long rows = Math.min(pair.original().rows(), pair.copy().rows());
         return rows >= TELLING_ROWS
                 || (rows > 1 && pair.original().rows() != pair.copy().rows());
-    }
-
-    private static long commonBytes(Pair pair) {
-        return isPacked(pair.original().path()) || isPacked(pair.copy().path())
-                ? Long.MAX_VALUE
-                : Math.min(pair.original().bytes(), pair.copy().bytes());
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import reckon.plan.Lists;
 import reckon.plan.Source.PinnedFile;
@@ -36,25 +37,25 @@ final class CopyNames {
     private CopyNames() {}
 
     /** Those that differ only in marks, and those of which one has the other's words and some more in one place. */
-    static List<Pair> among(List<PinnedFile> files) {
+    static List<Pair> among(List<PinnedFile> files, Function<PinnedFile, String> pathOf) {
         Map<String, List<PinnedFile>> byWords = new HashMap<>();
         Map<String, List<PinnedFile>> byUnmarkedWords = new LinkedHashMap<>();
         BitSet lengths = new BitSet();
         for (PinnedFile file : files) {
-            List<String> words = wordsOf(file.path());
+            List<String> words = wordsOf(pathOf.apply(file));
             lengths.set(words.size());
             String name = String.join(" ", words);
             // Every mark has one of these.
             boolean mayBeMarked = file.path().contains("(") || name.contains("copy") || name.contains("opie");
             String unmarked = mayBeMarked
-                    ? String.join(" ", wordsOf(MARK.matcher(file.path()).replaceAll("")))
+                    ? String.join(" ", wordsOf(MARK.matcher(pathOf.apply(file)).replaceAll("")))
                     : name;
             byWords.computeIfAbsent(name, _ -> new ArrayList<>()).add(file);
             byUnmarkedWords.computeIfAbsent(unmarked, _ -> new ArrayList<>()).add(file);
         }
         Set<Pair> pairs = new LinkedHashSet<>();
         for (PinnedFile file : lengths.cardinality() > 1 ? files : List.<PinnedFile>of()) {
-            List<String> words = wordsOf(file.path());
+            List<String> words = wordsOf(pathOf.apply(file));
             for (int added = 1; added <= Math.min(MOST_ADDED_WORDS, words.size()); added++) {
                 for (int at = 0; lengths.get(words.size() - added) && at + added <= words.size(); at++) {
                     String rest =

@@ -5,6 +5,8 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.input.site.Layout;
@@ -34,6 +37,8 @@ import reckon.sql.Sql;
 /** Columns from folders named {@code key=value}. They are on by themselves if every file has the same keys. */
 public final class HivePartitions {
     private static final Pattern NO_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
+    private static final Pattern KEY_FOLDER = Pattern.compile("(?<![^/])([^/=]+)=([^/=]*)(?=/)");
+    private static final Pattern PADDING = Pattern.compile("(?<![\\d.])0+(?=\\d)");
 
     /** As Hive and Spark, DuckDB and Trino write a NULL. */
     private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "null");
@@ -111,6 +116,23 @@ public final class HivePartitions {
                 .filter(text -> !text.contains("\uFFFD"))
                 .flatMap(TextType.of(type, Spelling.PLAIN, true)::read)
                 .map(Exact::text);
+    }
+
+    /** A path with one spelling for all that may give a key the same value, such as {@code 04} and {@code 4}. */
+    static String respelt(String path, List<Source.Field> keys) {
+        return path.indexOf('=') < 0
+                ? path
+                : KEY_FOLDER.matcher(path).replaceAll(folder -> {
+                    String spelled = folder.group(2);
+                    String value = keys.stream()
+                            .filter(key -> key.name().equals(folder.group(1)))
+                            .findFirst()
+                            .flatMap(key -> exactText(spelled, key.type()))
+                            .orElse(NULLS.contains(spelled) ? "NULL" : spelled);
+                    String plain = PADDING.matcher(Normalizer.normalize(value, Normalizer.Form.NFC))
+                            .replaceAll("");
+                    return Matcher.quoteReplacement(folder.group(1) + "=" + URLEncoder.encode(plain, UTF_8));
+                });
     }
 
     public static String castOf(String text, Type type) {

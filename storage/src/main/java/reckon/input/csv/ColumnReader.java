@@ -171,6 +171,11 @@ final class ColumnReader {
         }
     }
 
+    /** Of a row that does not fit. */
+    boolean castsDoubtOnOthers(int row) {
+        return textType.castsDoubtOnOthers(textOf(row));
+    }
+
     private String textOf(int row) {
         return String.valueOf(records.field(row, position, column.neverNull()));
     }

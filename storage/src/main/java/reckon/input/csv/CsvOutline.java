@@ -1,16 +1,11 @@
 package reckon.input.csv;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import reckon.input.site.Origin;
 import reckon.input.store.OpenFile;
 import reckon.input.text.DayOrder;
@@ -29,16 +24,6 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces, long glimpse
     private static final int MAX_HEAD_BYTES = 8 << 20;
     private static final int ENOUGH_ROWS = 2;
     private static final long PIECE_BYTES = 32 << 20;
-
-    private static final Predicate<String> DECIMAL_POINT =
-            Pattern.compile(" *-?\\d+\\.\\d+ *").asMatchPredicate();
-    private static final Predicate<String> DECIMAL_COMMA =
-            Pattern.compile(" *-?[\\d.]+,\\d+ *").asMatchPredicate();
-    private static final Predicate<String> DOTTED_DATE =
-            Pattern.compile(" *\\d\\d?\\.\\d\\d?\\.(\\d\\d){1,2}( .*)?").asMatchPredicate();
-    private static final Pattern QUOTED_COMMA = Pattern.compile("\"-?[\\d.]+,\\d\\d?\"");
-    private static final Predicate<String> BELOW_THOUSAND =
-            Pattern.compile(" *-?[1-9]\\d{0,2} *").asMatchPredicate();
 
     public static CsvOutline of(OpenFile stored, CsvOptions options) {
         CsvFile file = new CsvFile(stored, options.rules().encoding());
@@ -75,55 +60,9 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces, long glimpse
         }
     }
 
-    /** As in {@code "3,50"}. It makes no texts of fields, since it is asked of every usual file. */
-    private static boolean hasQuotedComma(CsvFile.Head head) {
-        String text = new String(head.text(), ISO_8859_1);
-        Matcher number = QUOTED_COMMA.matcher(text);
-        for (int at = text.indexOf('"'); at >= 0; at = text.indexOf('"', at + 1)) {
-            if (number.region(at, text.length()).lookingAt()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private static CsvDialect withSpellings(
             CsvDialect dialect, CsvFile.Head head, HeadRecords records, CsvOptions options) {
-        Predicate<Predicate<String>> hasAny =
-                test -> IntStream.range(0, dialect.columns().size())
-                        .anyMatch(position -> records.texts(position).anyMatch(test));
-        String delimiter = dialect.syntax().delimiter();
-        boolean commas = delimiter.equals(",");
-        if (options.namesPoint()) {
-            // The options hold for all files, and the delimiter of this one may belong to the other custom.
-            String thousands = options.spelling().thousands();
-            boolean foreign = options.delimiters().size() > 1
-                    && (commas
-                            ? thousands.equals(".") && !hasQuotedComma(head)
-                            : delimiter.equals(";") && thousands.equals(",") && !hasAny.test(DECIMAL_POINT));
-            return withSpellings(dialect, records, _ -> foreign ? PointDoubt.ALWAYS : PointDoubt.NONE);
-        }
-        boolean showsDelimiter =
-                dialect.columns().size() > 1 || records.texts(0).noneMatch(BELOW_THOUSAND);
-        boolean pointIsSure = (commas && showsDelimiter && !hasQuotedComma(head))
-                || hasAny.test(DECIMAL_POINT.and(text -> !PointDoubt.mayBeGrouped(text)));
-        boolean hasDottedDates = !pointIsSure && !commas && hasAny.test(DOTTED_DATE);
-        boolean hasCommas = !pointIsSure && hasAny.test(DECIMAL_COMMA);
-        return withSpellings(dialect, records, position -> {
-            // Weights in grams have three decimals throughout, and such a type says that they are expected.
-            boolean expected = !(delimiter.equals(";") || hasDottedDates)
-                    || options.fixedType(dialect.columns().get(position), position)
-                            .filter(type -> type.scale() >= 3)
-                            .isPresent();
-            return pointIsSure
-                    ? PointDoubt.NONE
-                    : expected && !hasCommas && records.texts(position).noneMatch(BELOW_THOUSAND)
-                            ? PointDoubt.WITH_FEW_DECIMALS
-                            : PointDoubt.ALWAYS;
-        });
-    }
-
-    private static CsvDialect withSpellings(CsvDialect dialect, HeadRecords records, IntFunction<PointDoubt> doubts) {
+        IntFunction<PointDoubt> doubts = new PointEvidence(dialect, head, records, options).doubts();
         List<CsvColumn> columns = new ArrayList<>();
         for (CsvColumn column : dialect.columns()) {
             DayOrder order = DayOrder.shownBy(records.texts(columns.size()).iterator());

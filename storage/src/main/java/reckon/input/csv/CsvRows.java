@@ -114,6 +114,9 @@ final class CsvRows implements FileRows {
         if (dialect.startsWithWords() && record.offset() == dialect.firstRecord()) {
             fail(record.and("It may be a header with none of the declared columns"));
         }
+        if (RepeatedHeader.mayBeAnother(record.text(), dialect)) {
+            fail(record.and("It may be another header, so the lines below it may have other columns"));
+        }
         long recordsInside = record.text()
                 .lines()
                 .skip(1)
@@ -148,7 +151,15 @@ final class CsvRows implements FileRows {
     private void checkDropped() {
         if (!checkedIfDropped.isEmpty() && passed.cardinality() < records.rows()) {
             int[] dropped = droppedRows();
-            checkedIfDropped.forEach(reader -> reader.read(dropped, dropped.length, this::failUnlessAddition));
+            Additions additions =
+                    new Additions(records, dialect.columns().size(), passed, windowsWithRows == 1, endsFile);
+            checkedIfDropped.forEach(reader -> reader.read(dropped, dropped.length, (row, record) -> {
+                if (!additions.has(row)) {
+                    fail(
+                            record.and(
+                                    "If that is right in rows that the filter drops, declare the column as VARCHAR and cast it"));
+                }
+            }));
         }
         passed.clear();
     }
@@ -163,14 +174,6 @@ final class CsvRows implements FileRows {
             }
         }
         return dropped;
-    }
-
-    private void failUnlessAddition(int row, BadRecord record) {
-        if (!EndLines.isAddition(
-                EndLines.fieldsOf(records, row, dialect.columns().size()), windowsWithRows == 1 && row == 0)) {
-            fail(record.and(
-                    "If that is right in rows that the filter drops, declare the column as VARCHAR and cast it"));
-        }
     }
 
     /** Returns whether there was more text. All of a window's rows may be rejects. */
@@ -230,7 +233,12 @@ final class CsvRows implements FileRows {
         checked.forEach((position, reader) -> {
             if (!converted.get(position)) {
                 converted.set(position);
-                reader.read(rows, count, misfits);
+                reader.read(rows, count, (row, record) -> {
+                    if (reader.castsDoubtOnOthers(row)) {
+                        fail(record);
+                    }
+                    misfits.add(row, record);
+                });
             }
         });
     }

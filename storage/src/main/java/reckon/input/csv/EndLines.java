@@ -19,12 +19,11 @@ import reckon.plan.Lists;
 
 /** Finds what reports put at either end of a table, and whose fields may fit its columns: totals, dashes, units, notes. */
 final class EndLines {
-    private static final int FIRST_RECORDS = 2;
-    private static final int LAST_RECORDS = 4;
+    static final int FIRST_RECORDS = 2;
+    static final int LAST_RECORDS = 4;
     private static final int NEIGHBOURS = 8;
 
-    private static final Predicate<String> DASHES =
-            Pattern.compile("[-=_+ ]{3,}").asMatchPredicate();
+    static final Predicate<String> DASHES = Pattern.compile("[-=_+ ]{3,}").asMatchPredicate();
     private static final Predicate<String> ROW_COUNT =
             Pattern.compile("\\(\\d+ rows?( affected)?\\)").asMatchPredicate();
     private static final Predicate<String> CODE =
@@ -34,12 +33,10 @@ final class EndLines {
     private static final String CHARGE =
             "\\b(adjustment|correction|fee|(sur)?charge|rent(al)?|hire|credit|discount|rebate|bonus)s?\\.?$";
 
-    private static final Predicate<String> LABEL = Pattern.compile("(?iu)\\W*(" + TotalsLine.WORD
+    static final Predicate<String> LABEL = Pattern.compile("(?iu)\\W*(" + TotalsLine.WORD
                     + "|average|(count|rows|records|trailer|footer|eof|ende?)(?!.*" + CHARGE + "))([ :(].*|_\\D*|\\W*)")
             .asMatchPredicate();
-    private static final Predicate<String> CONTROL_RECORD =
-            Pattern.compile("[HTFZ]|HDR|TRLR?|FTR|99+|00+|(?i:header)").asMatchPredicate();
-    private static final Predicate<String> HAS_DIGIT = Pattern.compile("\\d").asPredicate();
+    static final Predicate<String> HAS_DIGIT = Pattern.compile("\\d").asPredicate();
 
     /** @param passed whether no filter drops it */
     private record Line(BadRecord record, List<String> fields, BooleanSupplier passed) {}
@@ -167,19 +164,8 @@ final class EndLines {
                 && fields.stream().skip(1).anyMatch(field -> Double.isNaN(TotalsLine.number(field, dialect)));
     }
 
-    /** Whether a line that a filter drops is plainly no record, so that its fields need not fit the columns. */
-    static boolean isAddition(List<String> fields, boolean first) {
-        String all = String.join("", fields);
-        return isAlone(fields)
-                || DASHES.test(all)
-                || fields.stream().anyMatch(field -> LABEL.test(field) || TotalsLine.isLabel(field))
-                || CONTROL_RECORD.test(fields.getFirst())
-                || (!HAS_DIGIT.test(all) && first)
-                || (!HAS_DIGIT.test(fields.getFirst()) && fields.contains(""));
-    }
-
     /** Whether it has only a first field. */
-    private static boolean isAlone(List<String> fields) {
+    static boolean isAlone(List<String> fields) {
         return fields.stream().skip(1).allMatch(String::isEmpty);
     }
 
@@ -204,9 +190,12 @@ final class EndLines {
     /** NULL is an empty text, also as databases spell it. */
     static List<String> fieldsOf(Records records, int row, int columns) {
         return IntStream.range(0, columns)
-                .mapToObj(at ->
-                        Objects.toString(records.field(row, at, false), "").strip())
-                .map(text -> text.equals("NULL") || text.equals("\\N") ? "" : text)
+                .mapToObj(at -> fieldOf(records, row, at))
                 .toList();
+    }
+
+    static String fieldOf(Records records, int row, int column) {
+        String text = Objects.toString(records.field(row, column, false), "").strip();
+        return text.equals("NULL") || text.equals("\\N") ? "" : text;
     }
 }

@@ -186,8 +186,11 @@ final class Records {
                     + BadRecord.shown(line(from, text.position))
                     + (atTop ? ". If the table starts further down, give skip" : "");
         }
-        if (!header.mayStartWith(at(rows, 0)) || !header.is(column -> at(rows, column))) {
+        if (!header.mayStartWith(at(rows, 0))) {
             return null;
+        }
+        if (!header.is(column -> at(rows, column))) {
+            return header.isRearranged(column -> at(rows, column)) ? OTHER_ORDER : null;
         }
         return header.hasItsOrder(column -> at(rows, column)) ? "it repeats the header" : OTHER_ORDER;
     }

@@ -2,10 +2,13 @@ package reckon.input.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import reckon.plan.Lists;
 
 /** Knows a file's header where it comes again, as in files that were joined end to end, whatever its quotes, case and order. */
 final class RepeatedHeader {
@@ -26,10 +29,30 @@ final class RepeatedHeader {
     }
 
     static List<String> namesOf(CsvDialect dialect) {
-        Splitter splitter = new Splitter(dialect.syntax());
-        TextBuffer line = new TextBuffer(new CsvFile.Head(dialect.header().getBytes(UTF_8), 1), 0);
+        return fieldsOf(dialect.header(), dialect.syntax());
+    }
+
+    private static List<String> fieldsOf(String text, Syntax syntax) {
+        Splitter splitter = new Splitter(syntax);
+        TextBuffer line = new TextBuffer(new CsvFile.Head(text.getBytes(UTF_8), 1), 0);
         splitter.split(line.bytes, 0, line.filled, true);
-        return dialect.header().isEmpty() ? List.of() : splitter.texts(line.bytes);
+        return text.isEmpty() ? List.of() : splitter.texts(line.bytes);
+    }
+
+    /** Whether a line that is no record differs from the header, and has two of its names, or one among words alone. */
+    static boolean mayBeAnother(String line, CsvDialect dialect) {
+        List<String> header = Lists.map(namesOf(dialect), RepeatedHeader::plain);
+        List<String> own = Lists.map(fieldsOf(line, dialect.syntax()), RepeatedHeader::plain);
+        long shared = own.stream()
+                .filter(name -> header.contains(name) && name.chars().anyMatch(Character::isLetter))
+                .distinct()
+                .count();
+        boolean onlyWords = own.size() > 1 && !own.contains("") && !EndLines.HAS_DIGIT.test(line);
+        return !own.equals(header) && shared >= (onlyWords ? 1 : 2);
+    }
+
+    private static String plain(String name) {
+        return name.strip().toLowerCase(Locale.ROOT);
     }
 
     /** It is asked of every record, and so makes no text. */
@@ -52,6 +75,25 @@ final class RepeatedHeader {
         return own.equals(names)
                 ? several || words
                 : several && words && sorted(own).equals(sorted);
+    }
+
+    /** Whether most of a line's fields are different names of the header, and one of these has another's place. */
+    boolean isRearranged(IntFunction<Field> fields) {
+        int[] places = IntStream.range(0, names.size())
+                .filter(i -> mayStartWith(fields.apply(i)) && !fields.apply(i).isMissing())
+                .toArray();
+        if (2 * places.length <= names.size()) {
+            return false;
+        }
+        Set<String> found = new HashSet<>();
+        boolean moved = false;
+        for (int place : places) {
+            String name = fields.apply(place).toString().toLowerCase(Locale.ROOT);
+            if (name.length() > 1 && Character.isLetter(name.charAt(0)) && sorted.contains(name) && found.add(name)) {
+                moved |= !name.equalsIgnoreCase(names.get(place));
+            }
+        }
+        return moved && 2 * found.size() > names.size();
     }
 
     /** Of a line that {@link #is} the header. */

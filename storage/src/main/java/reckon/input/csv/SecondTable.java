@@ -3,14 +3,11 @@ package reckon.input.csv;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import reckon.input.scan.Kept;
 import reckon.plan.Lists;
 
 /** Finds the header of another table in the same file: a line below a blank one that is written as the first header is. */
 final class SecondTable {
-    private static final int NEIGHBOURS = 8;
-
     private enum Style {
         NONE,
         DIGITS,
@@ -41,25 +38,10 @@ final class SecondTable {
     }
 
     private static boolean isHeader(Records records, int row, List<String> names) {
-        List<String> fields = EndLines.fieldsOf(records, row, names.size());
-        List<Style> own = Lists.map(fields, SecondTable::styleOf);
-        if (own.contains(Style.NONE) || own.contains(Style.DIGITS)) {
-            return false;
-        }
-        List<List<String>> above = IntStream.range(Math.max(0, row - NEIGHBOURS), row)
-                .mapToObj(other -> EndLines.fieldsOf(records, other, names.size()))
-                .toList();
-        List<Style> headers = Lists.map(names, SecondTable::styleOf);
-        return headers.containsAll(own)
-                && IntStream.range(0, names.size())
-                        .anyMatch(at ->
-                                (fields.get(at).length() > 1 && fields.get(at).equals(names.get(at)))
-                                        || above.stream()
-                                                .map(other -> styleOf(other.get(at)))
-                                                .allMatch(style -> style == Style.DIGITS
-                                                        || (own.get(at) != Style.MIXED
-                                                                && style != own.get(at)
-                                                                && style != Style.NONE)));
+        List<Style> own = Lists.map(EndLines.fieldsOf(records, row, names.size()), SecondTable::styleOf);
+        return !own.contains(Style.NONE)
+                && !own.contains(Style.DIGITS)
+                && Lists.map(names, SecondTable::styleOf).containsAll(own);
     }
 
     private static Style styleOf(String text) {

@@ -9,8 +9,11 @@ import reckon.input.store.OpenFile;
 public final class Unpacked {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** @param endsInsideALine whether the line of its last byte goes on */
-    public record Start(String digest, boolean endsInsideALine) {}
+    /**
+     * @param bytes how many there were
+     * @param endsInsideALine whether the line of its last byte goes on
+     */
+    public record Start(String digest, long bytes, boolean endsInsideALine) {}
 
     private Unpacked() {}
 
@@ -21,14 +24,17 @@ public final class Unpacked {
         CsvFile stored = new CsvFile(file, "UTF-8");
         try (CsvFile.Text text = stored.unpacked(bytes > BUFFER_BYTES)) {
             boolean inside = false;
+            long read = 0;
             for (long left = bytes; left > 0; ) {
                 int length = text.fill(buffer, 0, (int) Math.min(buffer.length, left));
                 digest.update(buffer, 0, length);
+                read += length;
                 inside = length > 0 && !endsLine(buffer[length - 1]);
                 left = length == 0 ? 0 : left - length;
             }
             return new Start(
                     HexFormat.of().formatHex(digest.digest()),
+                    read,
                     inside && text.fill(buffer, 0, 1) == 1 && !endsLine(buffer[0]));
         }
     }

@@ -1,5 +1,6 @@
 package reckon.input.text;
 
+import java.time.YearMonth;
 import java.util.Iterator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,24 +9,54 @@ import java.util.regex.Pattern;
 public enum DayOrder {
     UNKNOWN,
     DAY_FIRST,
-    MONTH_FIRST;
+    MONTH_FIRST,
+    /** Some dates show one order and some the other, so none can be trusted. */
+    BOTH;
 
-    private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)[-/](\\d\\d?)[-/]\\d{4}");
+    private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)([-/.])(\\d\\d?)\\2(\\d{4})([ T].*)?");
 
-    /** The order that the first number above 12 shows. It stops at a text that is no such date. */
+    /** Every column of every file is asked, so one of other texts is soon given up. */
+    private static final int MOST_OTHER_TEXTS = 12;
+
+    /** What the valid dates with a day above 12 show. */
     public static DayOrder shownBy(Iterator<String> texts) {
-        while (texts.hasNext()) {
+        DayOrder order = UNKNOWN;
+        boolean hasDates = false;
+        for (int seen = 0; texts.hasNext() && (hasDates || seen < MOST_OTHER_TEXTS); seen++) {
             Matcher date = YEAR_LAST.matcher(texts.next());
-            if (!date.lookingAt()) {
-                break;
-            }
-            if (Integer.parseInt(date.group(1)) > 12) {
-                return DAY_FIRST;
-            }
-            if (Integer.parseInt(date.group(2)) > 12) {
-                return MONTH_FIRST;
+            if (date.matches() && !hasDots(date)) {
+                order = order.and(shownBy(date));
+                hasDates = true;
             }
         }
-        return UNKNOWN;
+        return order;
+    }
+
+    /** Whether the text is a date only in another order than this. One with dots is taken to have its day first. */
+    boolean isContradictedBy(String text) {
+        Matcher date = YEAR_LAST.matcher(text);
+        return date.matches() && (hasDots(date) ? DAY_FIRST : this).and(shownBy(date)) == BOTH;
+    }
+
+    private DayOrder and(DayOrder other) {
+        return this == UNKNOWN ? other : other == UNKNOWN || other == this ? this : BOTH;
+    }
+
+    private static boolean hasDots(Matcher date) {
+        return date.group(2).equals(".");
+    }
+
+    private static DayOrder shownBy(Matcher date) {
+        int first = Integer.parseInt(date.group(1));
+        int second = Integer.parseInt(date.group(3));
+        int month = Math.min(first, second);
+        int day = Math.max(first, second);
+        if (month < 1
+                || month > 12
+                || day <= 12
+                || !YearMonth.of(Integer.parseInt(date.group(4)), month).isValidDay(day)) {
+            return UNKNOWN;
+        }
+        return day == first ? DAY_FIRST : MONTH_FIRST;
     }
 }

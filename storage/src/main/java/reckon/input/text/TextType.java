@@ -76,16 +76,25 @@ public final class TextType {
         return Optional.ofNullable(reader.apply(verbatim ? text : text.strip()));
     }
 
+    /** Whether a text that does not fit shows that others of its column may have been read with day and month swapped. */
+    public boolean castsDoubtOnOthers(String text) {
+        return hasDate() && TimeText.contradictsOrder(type, spelling, text);
+    }
+
+    private boolean hasDate() {
+        return type.kind() == Type.Kind.DATE || type.kind().name().startsWith("TIMESTAMP");
+    }
+
     /** What may help if this text does not fit, as a sentence without its full stop. */
     public Optional<String> advice(String text) {
         boolean isDate = type.kind() == Type.Kind.DATE;
-        if (isDate || type.kind().name().startsWith("TIMESTAMP")) {
+        if (hasDate()) {
             String format = isDate ? spelling.dateFormat() : spelling.timestampFormat();
             if (!format.isEmpty()) {
                 return Optional.of("It is read in the format " + format);
             }
             return Optional.of(
-                    text.matches("\\s*\\d{4}-\\d\\d-\\d\\d.+")
+                    readsIso && text.matches("\\s*\\d{4}-\\d\\d-\\d\\d.+")
                             ? "Only a TIMESTAMP has a time, a TIMESTAMP_NS nanoseconds, and a TIMESTAMPTZ a zone such as +02 or Europe/Berlin"
                             : isDate
                                     ? "Give its format, as in dateformat = '%d/%m/%Y'"

@@ -28,6 +28,9 @@ final class TimeFormats {
     private static final Pattern AGREES_WITH_ISO =
             Pattern.compile("|%Y-%-?m-%-?d([ T]%-?H:%-?M(:%-?S.*)?)?|(%-?[dmybB]|%Y[/.]?%-?m).*");
 
+    private static final Pattern MONTH_DAY_YEAR = Pattern.compile("%-?m[^%]*%-?d[^%]*%[Yy]");
+    private static final Pattern YEAR_DAY_MONTH = Pattern.compile("%Y[^%]*%-?d[^%]*%-?m");
+
     private static final Pattern SPELLED_ZONE =
             Pattern.compile("((?:UTC|GMT)(?:" + OFFSET + ")?|(?<=%.|\\P{L})Z\\b)|[-+]\\d\\d(:?\\d\\d)?$");
     private static final Pattern TOKEN = Pattern.compile("%-?(.)|\\s+|.");
@@ -46,18 +49,33 @@ final class TimeFormats {
                 : SPELLED_ZONE.matcher(format).replaceFirst(zone -> zone.group(1) == null ? "%z" : "%Z");
     }
 
-    static boolean agreesWithIso(String format) {
-        return AGREES_WITH_ISO.matcher(format).matches();
+    /** @param format the type's own. Without one, no usual spelling is taken that the other format reads the other way round. */
+    static boolean readsIso(String format, Spelling spelling) {
+        return format.isEmpty()
+                ? !isDeclared(YEAR_DAY_MONTH, spelling)
+                : AGREES_WITH_ISO.matcher(format).matches();
+    }
+
+    private static boolean isDeclared(Pattern order, Spelling spelling) {
+        return order.matcher(spelling.dateFormat()).find()
+                || order.matcher(spelling.timestampFormat()).find();
     }
 
     /** Those that a date may have, with or without a time. The given format comes first. */
-    static List<Pattern> ofDates(String format, DayOrder order) {
-        if (!format.isEmpty()) {
-            return agreesWithIso(format) ? List.of(of(format), YEAR_FIRST) : List.of(of(format));
+    static List<Pattern> ofDates(String format, Spelling spelling) {
+        List<Pattern> patterns = new ArrayList<>(format.isEmpty() ? List.of() : List.of(of(format)));
+        if (readsIso(format, spelling)) {
+            patterns.add(YEAR_FIRST);
         }
-        List<Pattern> patterns = new ArrayList<>(List.of(YEAR_FIRST, DOTTED));
-        if (order != DayOrder.UNKNOWN) {
-            patterns.add(order == DayOrder.DAY_FIRST ? DAY_FIRST : MONTH_FIRST);
+        if (format.isEmpty()) {
+            if (!isDeclared(MONTH_DAY_YEAR, spelling)) {
+                patterns.add(DOTTED);
+            }
+            switch (spelling.order()) {
+                case DAY_FIRST -> patterns.add(DAY_FIRST);
+                case MONTH_FIRST -> patterns.add(MONTH_FIRST);
+                case UNKNOWN, BOTH -> {}
+            }
         }
         return patterns;
     }

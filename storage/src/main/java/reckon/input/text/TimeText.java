@@ -37,7 +37,7 @@ final class TimeText {
         this.strictness = strictness;
         patterns = kind == Kind.TIME || kind == Kind.TIMETZ
                 ? List.of(TimeFormats.TIME)
-                : TimeFormats.ofDates(format(type, spelling), spelling.order());
+                : TimeFormats.ofDates(format(type, spelling), spelling);
     }
 
     private static String format(Type type, Spelling spelling) {
@@ -49,7 +49,11 @@ final class TimeText {
     }
 
     static boolean readsIso(Type type, Spelling spelling) {
-        return TimeFormats.agreesWithIso(format(type, spelling));
+        return TimeFormats.readsIso(format(type, spelling), spelling);
+    }
+
+    static boolean contradictsOrder(Type type, Spelling spelling, String text) {
+        return format(type, spelling).isEmpty() && spelling.order().isContradictedBy(text);
     }
 
     @Nullable

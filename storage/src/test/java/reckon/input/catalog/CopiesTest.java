@@ -69,7 +69,7 @@ class CopiesTest extends InputFixture {
     })
     void aCopyIsRefusedIfBothNameAndContentSaySo(String original, String copy) throws Exception {
         write(original, "id\n1\n");
-        write("n/b.csv", "id\n1\n");
+        write("n/b.csv", "id\n3\n");
         write(copy, "id\n2\n");
         assertThat(admitted("**")).hasSize(3);
         write(copy, "id\n1\n");
@@ -80,13 +80,41 @@ class CopiesTest extends InputFixture {
     @CsvSource({
         "Depot 7.csv, Depot 8.csv",
         "part-1.csv, part-10.csv",
-        "k=1/a.csv, k=-1/a.csv",
+        "k=1/a.csv, upload.csv",
+        "k=4/a.csv, k=04/b.csv",
+        "k=Bad Ems/a.csv, k=Bad%20Ems/b.csv",
+        "k=NULL/a.csv, k=__HIVE_DEFAULT_PARTITION__/b.csv",
+        "kiel.csv.gz, upload.csv",
         "north/a.csv, south/a.csv"
     })
-    void depotsMaySendEqualRows(String first, String second) throws Exception {
+    void equalFilesOfOneRowBothCountOnlyIfTheyAreListed(String first, String second) throws Exception {
         write(first, "id\n1\n");
         write(second, "id\n1\n");
-        assertThat(admitted("**")).hasSize(2);
+        assertFails(DATA, () -> admitted("**"), first, second, "is a copy of");
+        assertThat(admitted(true, Map.of(), "**")).hasSize(2);
+    }
+
+    @Test
+    void emptyFilesAndEqualFilesUnderOtherKeysAreNoCopies() throws Exception {
+        for (String key : List.of("1", "-1", "10", "1.5", "1.05")) {
+            write("k=" + key + "/a.csv", "id\n1\n");
+            write("k=" + key + "/b.csv", "id\n");
+            write("k=" + key + "/c.csv", "id\n");
+        }
+        assertThat(admitted("**")).hasSize(15);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.csv.gz, a_resend.csv.gz", "a.csv, a (1).csv.gz", "a.csv.gz, a (1).csv", "k=4/a.csv, k=04/a.csv"})
+    void aLongerCopyIsRefusedHoweverItIsPacked(String original, String copy) throws Exception {
+        for (String text : List.of("id\n1\n", LARGE)) {
+            write(original, text);
+            write(copy, text + "8\n");
+            assertFails(DATA, () -> admitted("**"), copy + " is a copy of " + original + ", but for the last rows");
+            write(original, text + "9\n");
+            write(copy, text + "8\n7\n");
+            assertThat(admitted("**")).hasSize(2);
+        }
     }
 
     @Test
@@ -117,7 +145,9 @@ class CopiesTest extends InputFixture {
         assertThat(admitted("ev/latest", "ev/n*=1/*", "ev/*/x.csv")).containsExactly("ev/night=1/x.csv");
         assertThat(admitted("ev/*est/*.csv")).containsExactly("ev/latest/x.csv");
         Files.createSymbolicLink(input.root.resolve("ev/night=2"), Path.of("night=1"));
-        assertThat(admitted("ev")).containsExactly("ev/night=1/x.csv", "ev/night=2/x.csv");
+        assertFails(DATA, () -> admitted("ev"), "ev/night=2/x.csv leads to the same file as ev/night=1/x.csv");
+        assertThat(admitted(false, Map.of("hive_partitioning", "false"), "ev")).containsExactly("ev/night=1/x.csv");
+        assertThat(admitted("ev/night=[2-9]/*.csv")).containsExactly("ev/night=2/x.csv");
     }
 
     @Test

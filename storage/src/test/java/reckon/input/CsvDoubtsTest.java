@@ -1,0 +1,166 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.columns.RowFilters;
+import reckon.plan.Expr;
+import reckon.plan.Source;
+import reckon.plan.Type;
+
+/** Only valid values show how a file is written, and evidence that conflicts fails the run. */
+class CsvDoubtsTest extends InputFixture {
+    private static final String[] DATES = {"types", "{v: 'DATE'}", "store_rejects", "true"};
+
+    private List<String> read(String text, String... options) throws IOException {
+        input.write("a.csv", text);
+        return input.scan(input.pin("a.csv", options), "v");
+    }
+
+    private static String january(int day) {
+        return Long.toString(LocalDate.of(2027, 1, day).toEpochDay());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"99/99/9999", "31/02/2027", "13/00/2027", "13/01-2027", "13/01/20277"})
+    void anImpossibleDateShowsNoOrder(String bad) throws IOException {
+        assertThat(read("id,v\n1," + bad + "\n2,01/04/2027\n3,01/13/2027\n", DATES))
+                .containsExactly(january(4), january(13));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/, 1", "/, 9000", "., 1"})
+    void aDateInTheOtherOrderIsNoMereReject(String mark, int rows) throws IOException {
+        String text = ("id,v\n1,13/01/2027\n" + "2,01/04/2027\n".repeat(rows) + "3,01/13/2027\n").replace("/", mark);
+        assertFails(DATA, () -> read(text, DATES), "dateformat");
+        assertThat(read(
+                        text,
+                        "types",
+                        "{v: 'DATE'}",
+                        "store_rejects",
+                        "true",
+                        "dateformat",
+                        "'%m/%d/%Y'".replace("/", mark)))
+                .containsOnly(january(4), january(13));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "dateformat, %m.%d.%Y, 01.05.2027 10:00, TIMESTAMP, timestampformat",
+        "dateformat, %Y-%d-%m, 2027-05-01 10:00:00, TIMESTAMP, timestampformat",
+        "timestampformat, %m.%d.%Y %H:%M, 01.05.2027, DATE, dateformat",
+        "timestampformat, %Y-%d-%m %H:%M, 2027-05-01, DATE, dateformat"
+    })
+    void noUsualSpellingOverrulesAFormat(String option, String format, String value, String type, String advice)
+            throws IOException {
+        String text = "id,v\n1," + value + "\n";
+        assertThat(read(text, option, "'" + format + "'")).containsExactly(value);
+        assertFails(DATA, () -> read(text, option, "'" + format + "'", "types", "{v: '" + type + "'}"), advice);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "01.2027;2.000/01.2027;980",
+                "10.2027;2.000/10.2027;12.000",
+                "08.30;2.000",
+                "10.30;2.000",
+                "2027.1;2.000",
+                "1.2;2.000/1.2;980",
+                "12,50;2.000/12,50;2.0",
+                "1.250.000;2.000/1;17.0"
+            })
+    void nothingButItsOwnColumnSettlesAPoint(String rows) {
+        String text = ("x;v/" + rows).replace('/', '\n');
+        assertFails(DATA, () -> read(text), "thousands or decimals");
+        assertFails(DATA, () -> read(text, "types", "{v: 'INT'}"), "thousands or decimals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x,v/a,2.000/b,980", "v/2.000/12.000", "x;v/a;2.000/b;2.5"})
+    void anIntegerTakesNoThousandsForDecimals(String text) {
+        assertFails(DATA, () -> read(text.replace('/', '\n'), "types", "{v: 'INT'}"), "thousands or decimals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "x;v/a;1.250/b;0.5/c;980",
+                "x;v/19.99;1.250/5.00;2.125",
+                "x|v/a|1.250/b|0.750",
+                "x,v/a,1.250/b,980"
+            })
+    void usualWeightsNeedNoOption(String text) throws IOException {
+        assertThat(read(text.replace('/', '\n'))).startsWith(Long.toString(Double.doubleToLongBits(1.25)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,cents,v,remark", "nr,cents,weight,text", "id,lbs,cents,note", "ID, Cents, V, Note 2"})
+    void anotherHeaderIsNoMereReject(String header) {
+        String text = "id,v,cents,note\n1,10,500,a\n" + header + "\n3,700,30,c\n";
+        assertFails(DATA, () -> read(text, "types", "{v: 'INT'}", "store_rejects", "true"), "line 3", "header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,v,cents,note", "2,heavy,5,cents", "Total,,cents,", "see note"})
+    void theSameHeaderOrABadRecordIsAReject(String line) throws IOException {
+        assertThat(read(
+                        "id,v,cents,note\n1,10,500,a\n" + line + "\n3,30,700,c\n",
+                        "types",
+                        "{v: 'INT', cents: 'INT'}",
+                        "store_rejects",
+                        "true"))
+                .containsExactly("10", "30");
+    }
+
+    @Test
+    void aRearrangedHeaderIsNoRecordOfTexts() {
+        assertFails(
+                DATA, () -> read("id,kg,cents,v\n1,10,500,a\nid,cents,kg,w\n", "all_varchar", "true"), "another order");
+    }
+
+    private List<String> delivered(String above, String line, String below) throws IOException {
+        input.write("a.csv", "depot,unit,note,status,v\n" + above + line + "\n" + below);
+        Source source = input.pin("a.csv", "types", "{v: 'INT', status: 'TEXT'}");
+        Expr filter = new Expr.Compare(
+                Expr.Comparison.EQUAL,
+                Input.columns(source, "status").getFirst().ref(),
+                new Expr.Literal(Type.VARCHAR, "DONE"));
+        return input.scan(
+                source,
+                Input.pieces(source),
+                Input.columns(source, "v"),
+                List.of(RowFilters.compile(filter).orElseThrow()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"K,trailer,x", "F,pallet,x", "K,pallet,", "99,total,", "Total,pallet,x"})
+    void whatTheRecordsHaveTooExcusesNoDamagedOne(String start) {
+        String sound = (start + ",DONE,10\n").repeat(9);
+        assertFails(DATA, () -> delivered(sound, start + ",950,DONE", sound), "line 11", "DONE");
+        assertFails(DATA, () -> delivered(sound, start + ",950,DONE", ""), "line 11", "DONE");
+    }
+
+    @Test
+    void betweenRecordsALabelNeedsAGapToo() throws IOException {
+        String sound = "K,pallet,x,DONE,10\n".repeat(9);
+        assertFails(DATA, () -> delivered(sound, "F,trailer,x,950,DONE", sound), "line 11");
+        assertThat(delivered(sound, "K,Subtotal,,,9 rows", sound)).hasSize(18);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x|v/a|1.250/b|2.500", "x\tv/a\t1.250/b\t2.500", "v/1.250/2.500"})
+    void threeDecimalsThroughoutNeedADeclaration(String lines) throws IOException {
+        String text = lines.replace('/', '\n');
+        assertFails(DATA, () -> read(text), "thousands or decimals");
+        assertThat(read(text, "types", "{v: 'DECIMAL(9,3)'}")).containsExactly("1250", "2500");
+        assertThat(read(text, "decimal_separator", "'.'")).startsWith(Long.toString(Double.doubleToLongBits(1.25)));
+    }
+}
