@@ -22,7 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "adopt",
-        description = "Gives earlier runs their claims in a pipeline's indexes, and lists those that still lack them.",
+        description =
+                "Gives the named runs their claims in a pipeline's indexes, and lists those that still lack them.",
         sortOptions = false)
 final class AdoptCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The pipeline that declares the indexes.")
@@ -36,9 +37,13 @@ final class AdoptCommand implements Callable<Integer> {
             names = "--run",
             paramLabel = "KEY",
             description =
-                    "Only this run. Without --from and --skip, FILE computes its keys from its old input and variables.")
-    @Nullable
-    String run;
+                    "A run to adopt or skip, or a pattern such as 'night-*'. Repeatable. Without it, nothing changes.")
+    List<String> runs = new ArrayList<>();
+
+    @Option(
+            names = "--unverified",
+            description = "Go on although the run's record of its input, or its tables, cannot be compared.")
+    boolean unverified;
 
     @Option(
             names = "--from",
@@ -51,7 +56,10 @@ final class AdoptCommand implements Callable<Integer> {
     @Option(names = "--skip", description = "Leave the runs without claims, so that their rows can be billed again.")
     boolean skip;
 
-    @Option(names = "--input", paramLabel = "DIR", description = "As for run. With it, all that is exact is adopted.")
+    @Option(
+            names = "--input",
+            paramLabel = "DIR",
+            description = "The run's old input, from which FILE computes its keys.")
     @Nullable
     String input;
 
@@ -90,7 +98,7 @@ final class AdoptCommand implements Callable<Integer> {
                 .putPOJO("mounts", PipelineFile.placesOf(mounts))
                 .putPOJO("expect", expect == null ? null : ExpectedList.read(expect));
         PipelineRequest pipeline = ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
-        IndexRequests.Adopt request = new IndexRequests.Adopt(pipeline, index, run, from, skip);
+        IndexRequests.Adopt request = new IndexRequests.Adopt(pipeline, index, runs, null, from, skip, unverified);
         JsonNode outcome = cluster.with(ClusterOptions.PATIENCE, client -> client.post("/v1/indexes/adopt", request));
         printer.print(outcome, () -> describe(outcome));
         return Main.DONE;
@@ -106,8 +114,7 @@ final class AdoptCommand implements Callable<Integer> {
                             name, outcome.path("skipped").path(name))
                     .forEach(lines::add);
             lines.add(sentence(
-                            "%s lacks the claims of %s. Build them with --from QUERY, or with --run KEY and that run's"
-                                    + " --input and --set, or go without them by --skip.",
+                            "%s lacks the claims of %s. Name them with --run KEY or --run PATTERN, and add --skip for those that need none.",
                             name, outcome.path("lacking").path(name))
                     .findFirst()
                     .orElse(name + " is ready for the pipeline's next run."));

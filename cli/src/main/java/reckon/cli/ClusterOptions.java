@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** Which cluster a command talks to. */
@@ -46,6 +48,13 @@ final class ClusterOptions {
 
     <T> T with(Duration patience, Function<Client, T> work) throws IOException {
         return with(patience, false, work);
+    }
+
+    /** The options that lead another command to the same cluster. */
+    List<String> words() {
+        return Lists.join(
+                cluster == null ? List.of() : List.of("--cluster", cluster),
+                credentials == null ? List.of() : List.of("--credentials", credentials));
     }
 
     /** For work on a cluster that may have no majority. */

@@ -56,13 +56,21 @@ final class IndexCommand {
             String claims = run.path("claims").asString();
             boolean holds = claims.equals("declared") || claims.equals("adopted");
             covered += holds ? 1 : 0;
-            if (allRuns || claims.equals("skipped")) {
-                lines.add("  " + run.path("key").asString() + ": " + claims + (holds ? ", " + keys(run) : ""));
+            if (allRuns || claims.equals("skipped") || claims.equals("excused") || run.hasNonNull("duplicates")) {
+                lines.add("  " + run.path("key").asString() + ": " + claims + (holds ? ", " + keys(run) : "")
+                        + duplicates(run.path("duplicates")));
             }
         }
         lines.addFirst("%s %s: %s of %d run(s)"
                 .formatted(index.path("name").asString(), index.path("columns").asString(), keys(index), covered));
         return String.join("\n", lines);
+    }
+
+    private static String duplicates(JsonNode found) {
+        String where = found.hasNonNull("listed_by")
+                ? ", listed by run " + found.path("listed_by").asString()
+                : "";
+        return found.isObject() ? "; its adoption found " + keys(found) + " billed more than once" + where : "";
     }
 
     private static String keys(JsonNode holder) {

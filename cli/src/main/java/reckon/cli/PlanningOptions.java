@@ -137,6 +137,7 @@ final class PlanningOptions {
                 new TreeMap<>(lastSeen),
                 dryRun,
                 priority.text(),
-                PipelineFile.placesOf(pipeline.mounts));
+                PipelineFile.placesOf(pipeline.mounts),
+                waivers.dropKeys());
     }
 }

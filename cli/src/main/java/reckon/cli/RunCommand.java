@@ -21,6 +21,7 @@ import reckon.client.NoMajorityException;
 import reckon.plan.Plural;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
+import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -64,8 +65,13 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--again",
             description =
-                    "Number again in a series whose runs declare no unique index, or let a replacement drop keys.")
+                    "Number again in a series whose runs declare no unique index, or let a replacement keep none of the old keys.")
     boolean again;
+
+    @Option(
+            names = "--drop-keys",
+            description = "Let a replacement drop keys that later runs may have left out as billed.")
+    boolean dropKeys;
 
     @Option(
             names = "--allow-duplicates",
@@ -85,12 +91,15 @@ final class RunCommand implements Callable<Integer> {
                     ReckonException.Kind.USAGE, "Missing required option: '--key=K'. Only --dry-run needs none.");
         }
         Instant due = deadline == null ? null : announce(deadline);
-        PipelineRequest request =
-                planning.request(key, due, new Waivers(allowDuplicates, again), dryRun, Priority.parse(priority));
+        PipelineRequest request = planning.request(
+                key, due, new Waivers(allowDuplicates, again, dropKeys), dryRun, Priority.parse(priority));
         return cluster.with(ClusterOptions.PATIENCE, client -> {
             try {
                 return conclude(withTablesOfTrial(client, follow(client, request)));
             } catch (ReckonException e) {
+                if (String.valueOf(e.getMessage()).contains(AdoptAdvice.COMMAND)) {
+                    throw new ReckonException(e.kind(), pastable(String.valueOf(e.getMessage())), e);
+                }
                 if (e.kind() != ReckonException.Kind.TRANSIENT) {
                     throw e;
                 }
@@ -112,7 +121,14 @@ final class RunCommand implements Callable<Integer> {
         return run;
     }
 
+    private String pastable(String message) {
+        return AdoptAdvice.filledIn(message, planning.pipeline.file.toString(), cluster.words());
+    }
+
     private int conclude(JsonNode run) {
+        if (run instanceof ObjectNode failed && run.has("error")) {
+            failed.put("error", pastable(run.path("error").asString()));
+        }
         run.path("warnings").forEach(warning -> Printer.printError("warning: " + warning.asString()));
         if (run.has("error")) {
             Printer.printError((dryRun ? "the trial" : "run " + key) + " failed: "

@@ -102,7 +102,8 @@ final class Admissions {
                         || !book.published().isCurrent(admit.profile(), admit.seen());
         return mayChange
                 ? Optional.empty()
-                : IndexRules.beforeStart(book, admit.profile(), admit.terms().isTrial());
+                : IndexRules.beforeStart(
+                        book, admit.key(), admit.profile(), admit.terms().isTrial());
     }
 
     /** What the ledger can tell of a repeated key. Whether its files have the same content is for the leader to check. */

@@ -10,6 +10,7 @@ import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
+import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Claims;
 import reckon.plan.index.KeyColumn;
 
@@ -25,20 +26,32 @@ final class IndexRules {
     private final RunProfile profile;
     private final boolean isTrial;
 
-    private IndexRules(Book book, RunProfile profile, boolean isTrial) {
+    /** The undecided runs that were admitted before this one. */
+    private final List<Run> ahead;
+
+    private IndexRules(Book book, RunProfile profile, boolean isTrial, List<Run> ahead) {
+        this.ahead = ahead;
         this.isTrial = isTrial;
         this.book = book;
         this.profile = profile;
         indexes = book.published().indexes();
     }
 
-    static Optional<Refused> beforeStart(Book book, RunProfile profile, boolean isTrial) {
-        return new IndexRules(book, profile, isTrial).judge(profile.use().series());
+    static Optional<Refused> beforeStart(Book book, String key, RunProfile profile, boolean isTrial) {
+        List<Run> ahead = book.undecided().stream()
+                .takeWhile(run -> !run.key().equals(key))
+                .filter(run -> !run.isTrial())
+                .toList();
+        // The loser of two corrections would otherwise be told only that the winner has its keys.
+        return Replacements.unlessReplaceable(key, profile, book.published())
+                .filter(refused -> refused.reason() == Reason.ALREADY_REPLACED)
+                .or(() -> new IndexRules(book, profile, isTrial, ahead)
+                        .judge(profile.use().series()));
     }
 
     /** A trial has held no turn, so its workers have compared with the claims that stood at its start. */
     static Optional<Refused> atEndOfTrial(Book book, RunProfile profile, Collection<String> series) {
-        return new IndexRules(book, profile, true).judge(series);
+        return new IndexRules(book, profile, true, List.of()).judge(series);
     }
 
     /** @param seen what the run's plan has seen */
@@ -47,7 +60,7 @@ final class IndexRules {
                 .filter(item -> item.startsWith(Indexes.VERSION_PREFIX))
                 .findFirst();
         return compared.equals(book.published().indexes().versionFor(profile))
-                ? new IndexRules(book, profile, false).judge(series)
+                ? new IndexRules(book, profile, false, List.of()).judge(series)
                 : Optional.of(
                         new Refused(
                                 Reason.CLAIMS_MOVED,
@@ -63,8 +76,8 @@ final class IndexRules {
         return Stream.of(
                         claims.stream().map(this::otherColumns),
                         book.published().find(profile.replaces()).stream().map(this::released),
-                        indexes.oneOfEachKind(sharing).stream().map(run -> undeclared(run, series)),
                         claims.stream().map(own -> unadopted(own.index(), series)),
+                        indexes.oneOfEachKind(sharing).stream().map(run -> undeclared(run, series)),
                         sharing.reversed().stream().limit(1).map(run -> unguarded(run, series)),
                         claims.stream().map(this::violation))
                 .flatMap(objections -> objections.flatMap(Optional::stream))
@@ -88,11 +101,12 @@ final class IndexRules {
                 : Lists.filter(
                         indexes.declaredBy(replaced.key()),
                         index -> !profile.use().declared().contains(index));
-        return lacking.stream().findFirst().map(index -> """
+        return lacking.stream().findFirst().map(index ->
+                """
                 Run '%s' has the unique index %s, which this pipeline does not declare, so replacing it would release its keys. \
                 Check --replaces, or add, for the table of what it bills:
                     %s
-                If that index is given up, record the exception with `reckon index adopt FILE --skip`, and give --again.""".formatted(replaced.key(), index, statementOf(index)));
+                If that index is given up, record the exception with `%s --skip`, and give --again.""".formatted(replaced.key(), index, statementOf(index), AdoptAdvice.forRuns(List.of(replaced.key()))));
     }
 
     private String statementOf(String index) {
@@ -104,45 +118,50 @@ final class IndexRules {
         String exception = profile.use().claims().isEmpty()
                 ? "If this pipeline bills something else, declare an index of its own, and"
                 : "If this pipeline bills something else,";
-        return indexes.undeclared(profile, run).stream().findFirst().map(index ->
-                """
+        return indexes.undeclared(profile, run).stream().findFirst().map(index -> """
                 Run '%s' drew from %s and has the unique index %s, which this pipeline does not declare. Add, for the table of what it bills:
                     %s
-                %s record the exception with `reckon index adopt FILE --skip`.""".formatted(run.key(), seriesOf(run, series), index, statementOf(index), exception));
+                %s record the exception with `%s --skip`.""".formatted(
+                        run.key(),
+                        seriesOf(run, series),
+                        index,
+                        statementOf(index),
+                        exception,
+                        AdoptAdvice.forRuns(List.of(run.key()))));
     }
 
+    /** A trial bills nothing, so it is only warned. */
     private Optional<String> unadopted(String index, Collection<String> series) {
-        // Without a series, only its tables tell which runs came before a pipeline's first with the index.
-        List<Run> earlier = series.isEmpty() && profile.use().seriesPrefixes().isEmpty() && isFirstWith(index)
-                ? indexes.adoptable(profile, index)
-                : Lists.filter(indexes.withoutEntry(index), run -> Indexes.drewFrom(run, series));
-        // A trial adopts nothing, and is told which runs it has left out.
-        List<Run> excused = isTrial ? indexes.adoptable(profile, index) : List.of();
-        return Optional.of(Lists.filter(
-                        earlier,
-                        run -> !excused.contains(run)
-                                && indexes.lacks(run, index)
-                                && !run.key().equals(profile.replaces())))
-                .filter(lacking -> !lacking.isEmpty())
-                .map(lacking ->
-                        ("%d earlier run(s) of %s have no claims in the unique index %s, so their rows could be billed"
-                                        + " again: %s. Build their claims, or skip them, with `reckon index adopt FILE`.")
-                                .formatted(
-                                        lacking.size(),
-                                        series.isEmpty() ? "the same tables" : seriesOf(lacking.getFirst(), series),
-                                        index,
-                                        lacking.stream()
-                                                .limit(NAMED_RUNS)
-                                                .map(Run::key)
-                                                .collect(Collectors.joining(
-                                                        "', '",
-                                                        "'",
-                                                        lacking.size() > NAMED_RUNS ? "' and more" : "'"))));
-    }
-
-    private boolean isFirstWith(String index) {
-        return book.published().all().stream()
-                .noneMatch(run -> run.profile().use().declared().contains(index));
+        List<Run> lacking = isTrial ? List.of() : new Gaps(book.published(), index).before(profile, series, ahead);
+        if (lacking.isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> keys = lacking.stream().limit(NAMED_RUNS).map(Run::key).toList();
+        Stream<String> misspelt = lacking.stream()
+                .flatMap(run -> indexes.undeclared(profile, run).stream()
+                        .map(other ->
+                                " Run '%s' has the unique index %s, which this pipeline does not declare. If that one is meant, write: %s"
+                                        .formatted(run.key(), other, statementOf(other))))
+                .limit(1);
+        Stream<String> open = lacking.stream()
+                .filter(run -> run.state().isUndecided())
+                .map(run -> " Wait until run '%s' has ended.".formatted(run.key()))
+                .limit(1);
+        return Optional.of("""
+                %d run(s) with a table name or a series of this pipeline have no claims in the unique index %s, so their rows \
+                could be billed again: '%s'%s.%s
+                For those that are this pipeline's own, build their claims:
+                    %s
+                For those that billed something else, or may stay unprotected:
+                    %6$s --skip""".formatted(
+                        lacking.size(),
+                        index,
+                        String.join("', '", keys),
+                        lacking.size() > NAMED_RUNS
+                                ? " and more (`" + AdoptAdvice.COMMAND + "` lists all, and --run takes a pattern)"
+                                : "",
+                        Stream.concat(misspelt, open).collect(Collectors.joining()),
+                        AdoptAdvice.forRuns(keys)));
     }
 
     private Optional<String> unguarded(Run run, Collection<String> series) {

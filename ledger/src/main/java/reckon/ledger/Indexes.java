@@ -38,7 +38,7 @@ public final class Indexes {
     }
 
     /** @param claims null if they are skipped or forgotten */
-    public record Entry(Run run, Origin origin, @Nullable Claims claims) {}
+    public record Entry(Run run, Origin origin, @Nullable Claims claims, Amendment.@Nullable Duplicates duplicates) {}
 
     private final PublishedRuns runs;
     /** By index, and then by the run's key. */
@@ -76,6 +76,8 @@ public final class Indexes {
         LayeredMap<List<String>> byKey = new LayeredMap<>();
         runs.all().forEach(run -> byKey.put(run.key(), kindOf(run)));
         declared = byKey.settled();
+        // An index that was only adopted into, and is forgotten, leaves its name free.
+        columns.keySet().removeIf(index -> !haveMet(index, List.of(index)));
     }
 
     private Indexes(Indexes earlier, Run run, PublishedRuns runs) {
@@ -117,7 +119,8 @@ public final class Indexes {
         List<String> own = Lists.filter(
                 names(),
                 index -> entryOf(index, run.key())
-                        .filter(entry -> entry.origin != Origin.SKIPPED)
+                        .filter(entry -> entry.claims != null
+                                || run.profile().use().declared().contains(index))
                         .isPresent());
         return kinds.computeIfAbsent(own, _ -> own);
     }
@@ -126,9 +129,10 @@ public final class Indexes {
         String index = amendment.index();
         keyIn(amendment).filter(key -> runs.find(key).isEmpty()).ifPresent(awaited::add);
         switch (amendment) {
-            case Amendment.Adopted adopted -> put(index, adopted.run(), Origin.ADOPTED, adopted.claims());
+            case Amendment.Adopted adopted ->
+                put(index, adopted.run(), Origin.ADOPTED, adopted.claims(), adopted.duplicates());
             case Amendment.Skipped skipped -> {
-                if (entryOf(index, skipped.run()).isEmpty()) {
+                if (canBeSkipped(index, skipped.run())) {
                     put(index, skipped.run(), Origin.SKIPPED, null);
                 }
             }
@@ -136,6 +140,12 @@ public final class Indexes {
                 heldBy(index, forgotten.run()).ifPresent(held -> put(index, held.run(), Origin.FORGOTTEN, null));
             case Amendment.Exempted exempted -> exemptions.add(exempted);
         }
+    }
+
+    private boolean canBeSkipped(String index, String key) {
+        return entryOf(index, key).stream()
+                .allMatch(entry -> entry.origin == Origin.FORGOTTEN
+                        && !entry.run.profile().use().declared().contains(index));
     }
 
     private static Optional<String> keyIn(Amendment amendment) {
@@ -148,8 +158,18 @@ public final class Indexes {
     }
 
     private void put(String index, String key, Origin origin, @Nullable Claims claims) {
+        put(index, key, origin, claims, null);
+    }
+
+    private void put(
+            String index,
+            String key,
+            Origin origin,
+            @Nullable Claims claims,
+            Amendment.@Nullable Duplicates duplicates) {
         runs.find(key).ifPresent(run -> {
-            entries.computeIfAbsent(index, _ -> new LayeredMap<>()).put(key, new Entry(run, origin, claims));
+            entries.computeIfAbsent(index, _ -> new LayeredMap<>())
+                    .put(key, new Entry(run, origin, claims, duplicates));
             if (claims != null) {
                 // Only an adoption into an index without other claims can have other columns.
                 columns.merge(
@@ -305,15 +325,23 @@ public final class Indexes {
                 .toList();
     }
 
-    /** Whether a pipeline that declares the index could not share a series with the run. */
-    boolean lacks(Run run, String index) {
-        return entryOf(index, run.key()).isEmpty()
-                && !exemptions.contains(new Amendment.Exempted(declaredBy(run.key()), index));
+    /** Whether some run has both the index and one of the others. */
+    boolean haveMet(String index, List<String> others) {
+        return kinds.keySet().stream().anyMatch(kind -> kind.contains(index) && !Collections.disjoint(kind, others));
     }
 
-    /** The standing runs without claims in the index whose rows the pipeline might bill again, oldest first. */
-    public List<Run> lacking(RunProfile profile, String index) {
-        return Lists.filter(mayPrecede(profile), run -> lacks(run, index));
+    /** What {@code claimed} showed to the run, as far as those claims are still there. */
+    public List<IndexHistory.Held> seenBy(Run run, String index) {
+        List<Run> earlier = runs.inTurns().stream()
+                .takeWhile(other -> !other.key().equals(run.key()))
+                .toList();
+        Set<String> replaced = new HashSet<>();
+        Lists.join(earlier, List.of(run))
+                .forEach(each -> runs.lineFrom(each.profile().replaces()).forEach(old -> replaced.add(old.key())));
+        return earlier.stream()
+                .filter(other -> run.profile().use().claimed().contains(index) && !replaced.contains(other.key()))
+                .flatMap(other -> heldBy(index, other.key()).stream())
+                .toList();
     }
 
     /** The standing runs that have neither claims in the index nor a skip, oldest first. */
@@ -325,66 +353,23 @@ public final class Indexes {
     }
 
     /**
-     * Those of {@link #lacking} that need no operator's word, since they are the pipeline's own. There are none if it has
-     * dropped one of their indexes, so that a misspelt name adopts nothing.
+     * What lets a pipeline go on beside the run as it is, and share a series with runs that have the same indexes.
+     *
+     * @param own the pipeline's indexes, sorted
      */
-    public List<Run> adoptable(RunProfile profile, String index) {
-        List<Run> earlier = earlierForms(profile, index);
-        return earlier.isEmpty()
-                        || runs.standingBeside(null).stream()
-                                .filter(run -> precedes(run, profile))
-                                .allMatch(run -> undeclared(profile, run).isEmpty())
-                ? earlier
-                : List.of();
-    }
-
-    /** Those of {@link #lacking} that the pipeline may have run before it had the index: they have no other's. */
-    public List<Run> earlierForms(RunProfile profile, String index) {
-        return Lists.filter(
-                withoutEntry(index),
-                run -> precedes(run, profile)
-                        && lacks(run, index)
-                        && profile.use().declared().containsAll(declaredBy(run.key())));
-    }
-
-    /** What lets the pipeline share its series with the standing runs as they are, and with later ones of their kinds. */
-    public List<Amendment> skipsFor(RunProfile profile) {
-        List<String> own = profile.use().declared();
-        return mayPrecede(profile).stream()
-                .filter(_ -> !own.isEmpty())
-                .<Amendment>mapMulti((run, skips) -> {
-                    List<String> theirs = declaredBy(run.key());
-                    undeclared(profile, run).forEach(index -> skips.accept(new Amendment.Exempted(own, index)));
-                    for (String index : Lists.filter(own, name -> lacks(run, name))) {
-                        skips.accept(new Amendment.Skipped(run.key(), index));
-                        // An earlier form of this pipeline gets no exemption, or it could go on without the index.
-                        if (!own.containsAll(theirs)) {
-                            skips.accept(new Amendment.Exempted(theirs, index));
-                        }
-                    }
-                })
-                .distinct()
-                .toList();
-    }
-
-    private List<Run> mayPrecede(RunProfile profile) {
-        return Lists.filter(
-                runs.standingBeside(null), run -> precedes(run, profile) || mayShareASeries(run, profile.use()));
-    }
-
-    /** Whether the pipeline replaces the run or names one of its series. Where no name can tell, all their tables must be the same. */
-    private static boolean precedes(Run run, RunProfile profile) {
-        IndexUse use = profile.use();
-        boolean drawsNothing = use.series().isEmpty() && use.seriesPrefixes().isEmpty();
-        return run.key().equals(profile.replaces())
-                || drewFrom(run, use.series())
-                || ((drawsNothing || mayShareASeries(run, use))
-                        && Set.copyOf(run.profile().tables()).equals(Set.copyOf(profile.tables())));
-    }
-
-    private static boolean mayShareASeries(Run run, IndexUse use) {
-        return run.result().drawn().keySet().stream()
-                .anyMatch(name -> use.seriesPrefixes().stream().anyMatch(name::startsWith));
+    public List<Amendment> skipsOf(Run run, List<String> own) {
+        List<String> theirs = declaredBy(run.key());
+        List<Amendment> skips = new ArrayList<>();
+        Lists.filter(theirs, index -> !own.contains(index))
+                .forEach(index -> skips.add(new Amendment.Exempted(own, index)));
+        for (String index : Lists.filter(own, name -> canBeSkipped(name, run.key()))) {
+            skips.add(new Amendment.Skipped(run.key(), index));
+            // An earlier form of this pipeline gets no exemption, or it could go on without the index.
+            if (!own.containsAll(theirs)) {
+                skips.add(new Amendment.Exempted(theirs, index));
+            }
+        }
+        return Lists.filter(skips, skip -> !exemptions.contains(skip));
     }
 
     static boolean drewFrom(Run run, Collection<String> series) {

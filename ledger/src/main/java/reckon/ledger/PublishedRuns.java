@@ -31,6 +31,10 @@ public final class PublishedRuns {
     /** With more, some are of readers that do not come again. */
     private static final int MOST_SELECTIONS = 64;
 
+    /** Of committed runs. Those without a turn come first, by their admission. */
+    static final Comparator<Run> IN_TURNS =
+            Comparator.<Run>comparingLong(run -> run.profile().use().turn()).thenComparingLong(Run::admittedAtMillis);
+
     private final List<Run> all;
     private final LayeredMap<Run> byKey;
     /** They show nothing, but a run that replaces one of them also replaces what that was to. */

@@ -3,7 +3,6 @@ package reckon.ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
@@ -11,8 +10,10 @@ import reckon.plan.RunProfile;
 
 /** What a run must be to take another's place. {@link IndexRules} has what concerns its keys. */
 public final class Replacements {
-    private static final Pattern MONTH =
-            Pattern.compile("(.*?)(?<!\\d)(\\d{4}\\D?(?:0[1-9]|1[0-2]))(?:\\d\\d)?(?!\\d)");
+    private static final List<Pattern> MONTHS = List.of(
+            Pattern.compile("(?<!\\d)(?<year>(?:19|20)\\d\\d)\\D?(?<month>0[1-9]|1[0-2])(?:\\d\\d)?(?!\\d)"),
+            Pattern.compile("(?<!\\d)(?<year>(?:19|20)\\d\\d)\\D(?<month>[1-9])\\D\\d\\d?(?!\\d)"),
+            Pattern.compile("(?<!\\d)(?<month>0[1-9]|1[0-2])\\D(?<year>(?:19|20)\\d\\d)(?!\\D?\\d)"));
 
     private Replacements() {}
 
@@ -64,7 +65,7 @@ public final class Replacements {
 
     /** @param tables of the run that is to be replaced */
     public static Optional<Refused> unlessTablesFit(String key, List<String> tables, RunProfile profile) {
-        return Collections.disjoint(tables, profile.tables())
+        return Collections.disjoint(tables, tables.equals(profile.tables()) ? tables : profile.ownTables())
                 ? Optional.of(new Refused(
                         Reason.INVALID,
                         "Run '%s' has the tables %s, and this pipeline writes none of them, so it cannot replace that run. Check the key."
@@ -73,11 +74,14 @@ public final class Replacements {
     }
 
     private static boolean namesAnotherMonth(String key, String former) {
-        Matcher own = MONTH.matcher(key);
-        Matcher other = MONTH.matcher(former);
-        return own.lookingAt()
-                && other.lookingAt()
-                && own.group(1).equals(other.group(1))
-                && !own.group(2).equals(other.group(2));
+        List<String> months = monthsIn(former);
+        return !months.isEmpty() && !months.containsAll(monthsIn(key));
+    }
+
+    private static List<String> monthsIn(String key) {
+        return MONTHS.stream()
+                .flatMap(spelling -> spelling.matcher(key).results())
+                .map(found -> found.group("year") + "-" + Integer.parseInt(found.group("month")))
+                .toList();
     }
 }

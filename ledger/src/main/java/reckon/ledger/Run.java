@@ -165,7 +165,11 @@ public record Run(
 
     /** Whether the leader has submitted it, to compute what earlier runs would have claimed. */
     public boolean buildsClaims() {
-        return key.startsWith(Amendment.Adopted.KEY_PREFIX) && profile.tables().contains(Amendment.Adopted.DUPLICATES);
+        // Up to stored format 5, only the form of the key and a table tell.
+        return Objects.requireNonNullElseGet(
+                profile.use().buildsClaims(),
+                () -> profile.tables().contains(Amendment.Adopted.DUPLICATES)
+                        && key.matches(Amendment.Adopted.KEY_PREFIX + "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"));
     }
 
     /** Whether it is published, and its retirement has not begun. */

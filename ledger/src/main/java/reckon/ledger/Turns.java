@@ -44,7 +44,7 @@ final class Turns {
             Run run = book.runById(listed.id()).orElseThrow();
             if (run.state() == State.QUEUED && line.obstacleOf(run).isEmpty() && isCurrent(run)) {
                 book.unlessReached(run.terms().lastSeen())
-                        .or(() -> IndexRules.beforeStart(book, run.profile(), run.isTrial()))
+                        .or(() -> IndexRules.beforeStart(book, run.key(), run.profile(), run.isTrial()))
                         .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
                 line = new Line();
             }

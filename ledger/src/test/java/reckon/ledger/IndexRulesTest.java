@@ -35,7 +35,8 @@ class IndexRulesTest {
         refuse(profile(null, AGAIN, day("1")), "(1) by 'monday'");
         bill("twice", profile(null, new Waivers(true, false), day("1")));
         refuse(declares(day("1")), "'monday' and 'twice'");
-        bill("fix", profile("twice", Waivers.NONE, day("1")));
+        refuse(profile("twice", Waivers.NONE, day("1")), "(1) by 'monday'");
+        bill("fix", profile("twice", new Waivers(true, false), day("1")));
     }
 
     @Test
@@ -72,30 +73,27 @@ class IndexRulesTest {
     @Test
     void aComputedSeriesConcernsOnlyTheRunsThatItsPrefixAllows() {
         bill("old", declares());
-        for (String prefix : List.of("", "IN", "CRN-")) {
-            RunProfile computing =
-                    profile(null, new IndexUse(List.of(IDS), List.of(), List.of(), List.of(prefix), Waivers.NONE));
-            assertThat(indexes().lacking(computing, "ids"))
-                    .hasSize(prefix.equals("CRN-") ? 0 : 1)
-                    .isEqualTo(indexes().adoptable(computing, "ids"));
+        for (String prefix : List.of("IN", "CRN-")) {
+            var use = new IndexUse(List.of(IDS), List.of(), List.of(), List.of(prefix), Waivers.NONE);
+            assertThat(gaps(new RunProfile(true, List.of("other"), List.of(), null, null, use), "ids"))
+                    .hasSize(prefix.equals("CRN-") ? 0 : 1);
         }
     }
 
     @Test
-    void aMisspeltNameAdoptsNothingAndOtherColumnsAreRefused() {
+    void aMisspeltNameAndOtherColumnsAreRefused() {
         bill("monday", declares(day("1")));
         RunProfile misspelt = declares(constant("dais", "day", "1"));
-        assertThat(indexes().adoptable(misspelt, "dais")).isEmpty();
         refuse(misspelt, "unique index days");
         refuse(declares(constant("days", "night", "2")), "(day VARCHAR)", "(night VARCHAR)");
-        assertThat(indexes().adoptable(declares(day("2"), IDS), "ids")).containsExactly(ledger.run("monday"));
+        assertThat(gaps(declares(day("2"), IDS), "ids")).containsExactly(ledger.run("monday"));
     }
 
     @Test
     void skippingOldRunsDoesNotLetTheirPipelineGoOn() {
         bill("old", declares());
         refuse(declares(day("1")), "'old'", "reckon index adopt");
-        amend(indexes().skipsFor(declares(day("1"))));
+        skipAll("days");
         bill("monday", declares(day("1")));
         assertThat(indexes().skippedBy(ledger.run("old"))).containsExactly("days");
         refuse(profile(null, AGAIN), "does not declare");
@@ -105,7 +103,7 @@ class IndexRulesTest {
     void oneExceptionLetsTwoPipelinesShareASeriesForGoodButNotReplaceEachOther() {
         bill("monday", declares(day("1")));
         refuse(declares(IDS), "--skip");
-        amend(indexes().skipsFor(declares(IDS)));
+        skipAll("ids");
         bill("january", declares(IDS));
         bill("tuesday", declares(day("2")));
         bill("february", declares(IDS));
@@ -155,7 +153,7 @@ class IndexRulesTest {
     @Test
     void theCommitRefusesARunWhoseWorkersComparedWithOtherClaims() {
         bill("old", declares());
-        amend(indexes().skipsFor(declares(IDS)));
+        skipAll("ids");
         admit("tonight", declares(IDS));
         amend(List.of(new Amendment.Adopted("old", IDS.writtenAs(filesOf("old")))));
         ledger.assertRefused(commit("tonight"), "while it ran");
@@ -215,6 +213,9 @@ class IndexRulesTest {
         var forgotten = new Amendment.Batch(2, 3, List.of(new Amendment.Forgotten("old", "days")));
         ledger.apply(new Command.Amend(List.of(forgotten, adopted, adopted), null));
         assertThat(ledger.view().amendments()).containsExactly(adopted, forgotten);
+        assertThat(indexes().heldBy(ledger.run("old"))).isEmpty();
+        var skipped = new Amendment.Batch(2, 4, indexes().skipsOf(ledger.run("old"), List.of("days")));
+        ledger.apply(new Command.Amend(List.of(skipped), null));
         bill("again", declares(day("1")));
     }
 
@@ -231,6 +232,77 @@ class IndexRulesTest {
             assertThat(indexes.history("days", null, "tonight").later()).containsExactly("backfill");
             assertThat(indexes.history("days", null, "backfill").later()).isEmpty();
         }
+    }
+
+    @Test
+    void theLoserOfTwoCorrectionsIsToldOfTheWinner() {
+        bill("monday", declares(day("1")));
+        List.of("wins", "loses").forEach(key -> admit(key, profile("monday", Waivers.NONE, day("1"))));
+        publish("wins");
+        assertThat(ledger.run("loses").result().error()).contains("already replaced by 'wins'");
+    }
+
+    @Test
+    void aCorrectionStaysInItsMonthHoweverItsKeyIsSpelt() {
+        bill("night-2027-01-31", declares(day("1")));
+        RunProfile correction = profile("night-2027-01-31", Waivers.NONE, day("1"));
+        for (String key :
+                List.of("fix-2027-02-01", "20270201", "2027/2/1", "01.02.2027", "night-2027-01-31-of-2027-02")) {
+            ledger.assertRefused(ledger.admission(key, "", true, correction), "two months");
+        }
+        bill("fix-20270131", correction);
+    }
+
+    @Test
+    void aTableOfRejectsMakesNoPipelinesAlike() {
+        bill("usage", new RunProfile(true, List.of("usage", "reject_errors"), List.of(), null));
+        List<String> fees = List.of("fees", "reject_errors");
+        refuse(new RunProfile(true, fees, List.of(), "usage"), "writes none of them");
+        assertThat(gaps(pipeline(fees, "FEE", IDS), "ids")).isEmpty();
+    }
+
+    @Test
+    void oneTableOrSeriesOfAStandingOrOpenRunRefusesAFirstIndex() {
+        admit("old", pipeline(List.of("lines", "totals"), "CRN"));
+        for (int look = 0; look < 2; look++) {
+            assertThat(ledger.run("old").state().isUndecided()).isEqualTo(look == 0);
+            for (RunProfile edited : List.of(
+                    pipeline(List.of("LINES", "report"), "NEW", day("1")),
+                    pipeline(List.of("renamed"), "CRN", day("1")))) {
+                ledger.assertRefused(ledger.admission("edited", "", false, edited), "--run old");
+            }
+            if (look == 0) {
+                publish("old");
+            }
+        }
+        assertThat(gaps(pipeline(List.of("fees"), "FEE", day("1")), "days")).isEmpty();
+    }
+
+    @Test
+    void anIndexThatIsPutBackNeedsTheNightsBetween() {
+        bill("skipped", declares(day("0")));
+        skipAll("days", "ids");
+        bill("monday", declares(day("1"), IDS));
+        skipAll("days");
+        bill("tuesday", declares(day("2")));
+        refuse(declares(day("3"), IDS), "--run tuesday");
+        assertThat(new Gaps(ledger.view().published(), "ids").all()).containsExactly(ledger.run("tuesday"));
+    }
+
+    @Test
+    void oneSkipHoldsForTheLaterRunsOfAnotherPipeline() {
+        List<String> fees = List.of("invoices", "fees");
+        bill("fees-1", pipeline(fees, "INV", IDS));
+        skipAll("days", "ids");
+        bill("monday", declares(day("1"), IDS));
+        skipAll("ids");
+        bill("fees-2", pipeline(fees, "INV", IDS));
+        bill("tuesday", declares(day("2"), IDS));
+    }
+
+    private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
+        IndexUse use = new IndexUse(List.of(claims), List.of(), List.of(series), List.of(), Waivers.NONE);
+        return new RunProfile(true, tables, List.of(), null, null, use);
     }
 
     private static Claims day(String day) {
@@ -255,6 +327,14 @@ class IndexRulesTest {
 
     private static List<OutputFile> filesOf(String key) {
         return List.of(new OutputFile(Claims.tableOf("ids"), "/staged/" + key, 3, 100));
+    }
+
+    private List<Run> gaps(RunProfile profile, String index) {
+        return new Gaps(ledger.view().published(), index).before(profile);
+    }
+
+    private void skipAll(String... own) {
+        ledger.view().published().all().forEach(run -> amend(indexes().skipsOf(run, List.of(own))));
     }
 
     private Indexes indexes() {

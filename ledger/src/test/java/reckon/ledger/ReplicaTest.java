@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import reckon.plan.Receipt;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 
 class ReplicaTest {
     private static final Path FORMAT_1 = Path.of("src/test/resources/format-1");
@@ -192,8 +193,8 @@ class ReplicaTest {
                 .containsExactly("adopted [[2027-01-01]]", "fix [[2027-01-04]]");
         assertThat(indexes.history("ids", null, "fix").replaced().claims().folder())
                 .isEqualTo("ids/id=4593889088484036785");
-        assertThat(indexes.lacks(fromSnapshot.view().run("adopted").orElseThrow(), "ids"))
-                .isFalse();
+        assertThat(indexes.skipsOf(fromSnapshot.view().run("adopted").orElseThrow(), List.of("ids")))
+                .doesNotContain(new Amendment.Exempted(List.of("days"), "ids"));
     }
 
     private static List<byte[]> storedEntries(Path format) throws IOException {

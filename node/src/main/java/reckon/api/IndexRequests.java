@@ -11,21 +11,30 @@ public final class IndexRequests {
     private IndexRequests() {}
 
     /**
-     * @param pipeline its input is empty if none is at hand
-     * @param run the only run to adopt. Without {@code from} and {@code skip}, the pipeline has that run's old input.
+     * @param pipeline its input is the named run's old one, or empty
+     * @param runs keys or patterns. Without any, nothing changes.
+     * @param run one more of those
+     * @param unverified whether to go on although a record that would prove the old input is gone
      */
     public record Adopt(
             PipelineRequest pipeline,
             @Nullable String index,
+            List<String> runs,
             @Nullable String run,
             @Nullable String from,
-            boolean skip) {
+            boolean skip,
+            boolean unverified) {
         public Adopt {
+            runs = Objects.requireNonNullElse(runs, List.of());
             require(pipeline != null, "the request needs a `pipeline`");
             require(from == null || !skip, "give either --from or --skip");
             require(
-                    run == null || from != null || skip || !pipeline.input().isEmpty(),
-                    "--run needs that run's old --input, or --from or --skip");
+                    run != null || !runs.isEmpty() || (from == null && !skip),
+                    "name the runs with --run KEY or --run PATTERN. Without --from and --skip, the command lists them.");
+        }
+
+        public List<String> names() {
+            return Stream.concat(runs.stream(), Stream.ofNullable(run)).toList();
         }
     }
 

@@ -26,6 +26,7 @@ import reckon.plan.index.IndexHistory;
  * @param lastSeen for some series, a number that the caller knows to have been given out
  * @param dryRun whether it is a trial, whose {@code key} only shows which paths would find its tables
  * @param mounts by the first name of a path, where it is read instead of under {@code input}
+ * @param dropKeys whether a replacement may release keys that later runs saw as claimed
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -50,7 +51,8 @@ public record PipelineRequest(
         SortedMap<String, Long> lastSeen,
         Boolean dryRun,
         String priority,
-        SortedMap<String, String> mounts) {
+        SortedMap<String, String> mounts,
+        Boolean dropKeys) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -62,6 +64,7 @@ public record PipelineRequest(
             throw new ReckonException(ReckonException.Kind.USAGE, "--max-rejects cannot be negative");
         }
         allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
+        dropKeys = Objects.requireNonNullElse(dropKeys, false);
         dryRun = Objects.requireNonNullElse(dryRun, false);
         priority =
                 Priority.parse(Objects.requireNonNullElse(priority, "normal")).text();
@@ -93,12 +96,13 @@ public record PipelineRequest(
                         again ? "again" : "",
                         allowDuplicates ? "allow_duplicates" : "",
                         allowGaps ? "allow_gaps" : "",
+                        dropKeys ? "drop_keys" : "",
                         replaces != null ? "replaces" : "")
                 .filter(field -> !field.isEmpty())
                 .toList();
     }
 
     public IndexHistory.Waivers waivers() {
-        return new IndexHistory.Waivers(allowDuplicates, again);
+        return new IndexHistory.Waivers(allowDuplicates, again, dropKeys);
     }
 }

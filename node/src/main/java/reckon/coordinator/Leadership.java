@@ -31,7 +31,7 @@ public record Leadership(
                 "adoptions",
                 services,
                 publisher,
-                new AbandonedAdoptions(services.majority(), admission.awaitedAdoptions));
+                new AbandonedAdoptions(services.majority(), admission.awaitedAdoptions.keySet()));
         new Scrubber(
                         services,
                         publisher,

@@ -28,6 +28,9 @@ public record RunProfile(
         List<TableOutline> contents) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
 
+    /** The table of the rows that {@code store_rejects} has left out. */
+    public static final String REJECTS_TABLE = "reject_errors";
+
     public RunProfile {
         contents = Objects.requireNonNullElse(contents, List.of());
     }
@@ -68,6 +71,16 @@ public record RunProfile(
     /** Whether two executions of a run have left the same claims and contents. */
     public boolean hasRowsOf(RunProfile other) {
         return use().claims().equals(other.use().claims()) && contents.equals(other.contents);
+    }
+
+    /** Without the one that Reckon adds, which tells nothing of a pipeline. */
+    public List<String> ownTables() {
+        return Lists.filter(tables, name -> !name.equals(REJECTS_TABLE));
+    }
+
+    /** For a run that the leader submits itself. */
+    public RunProfile buildingClaims() {
+        return new RunProfile(recorded, tables, reads, replaces, night, use().buildingClaims(), contents);
     }
 
     public IndexUse use() {

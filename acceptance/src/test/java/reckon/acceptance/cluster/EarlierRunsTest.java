@@ -220,7 +220,10 @@ class EarlierRunsTest {
 
     @Test
     void waitingAndRefusedSubmissionsShowInStatusAndMetrics() throws Exception {
-        submit("w-1", "CREATE TABLE w AS SELECT " + NEVER + "::BIGINT AS id, next_number('w', row_number() OVER ())");
+        submit(
+                "w-1",
+                "CREATE TABLE w AS SELECT " + NEVER + "::BIGINT AS id, next_number('w', row_number() OVER ());"
+                        + "CREATE UNIQUE INDEX w_ids ON w (id)");
         String night = numbered("w", "*/w/*.parquet", 2);
         submit("w-2", night);
         submit(
@@ -287,7 +290,10 @@ class EarlierRunsTest {
                 ANTI JOIN read_parquet('published/*/p/*.parquet', columns = {id: 'BIGINT'}) USING (id);
                 CREATE UNIQUE INDEX p_ids ON p (id);""";
         List<String> nights = List.of("p-1", "p-2", "p-3");
-        submit("p-0", "CREATE TABLE p0 AS SELECT " + NEVER + " AS id, next_number('p', row_number() OVER ())");
+        submit(
+                "p-0",
+                "CREATE TABLE p0 AS SELECT " + NEVER + "::BIGINT AS id, next_number('p', row_number() OVER ());"
+                        + "CREATE UNIQUE INDEX p_ids ON p0 (id)");
         for (String key : nights) {
             cluster.writeInput(key + "/a.parquet", "SELECT " + nights.indexOf(key) + "::BIGINT AS id");
             submit(key, night.formatted(key));

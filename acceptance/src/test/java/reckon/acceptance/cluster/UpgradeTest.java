@@ -133,7 +133,7 @@ class UpgradeTest {
                     .expect(0);
         }
         assertThat(declared(cluster, "night-4", 4).expect(2).err()).contains("night-1");
-        assertThat(cluster.call(RunningCluster.join(adopt, "--skip", "--set", "day=4"))
+        assertThat(cluster.call(RunningCluster.join(adopt, "--skip", "--run=night-1"))
                         .expect(0)
                         .out())
                 .contains("night-1");
@@ -162,6 +162,8 @@ class UpgradeTest {
         assertThat(rangeOf(cluster.run("orders:1", sql("unbilled")), "ORD")).containsExactly(1L, 5L);
         String orders = sql("unbilled") + "CREATE UNIQUE INDEX billed_orders ON \"billed orders\" (id);";
         cluster.writeInput("orders/more.parquet", "SELECT range AS id FROM range(5, 7)");
+        cluster.call("index", "adopt", cluster.pipeline(orders), "--run=orders:1")
+                .expect(0);
         assertThat(rangeOf(cluster.run("orders:2", orders), "ORD")).containsExactly(6L, 7L);
     }
 

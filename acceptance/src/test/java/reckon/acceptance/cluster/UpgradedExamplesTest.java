@@ -48,16 +48,14 @@ class UpgradedExamplesTest {
                             .expect(2)
                             .err())
                     .contains("CREATE UNIQUE INDEX");
+            assertThat(run(sql, "settlement", "settled-6", day(6)).expect(2).err())
+                    .contains("index adopt");
+            adoptRuns(sql, "settled-*").expect(daysAreRecorded ? 0 : 2);
             if (!daysAreRecorded) {
-                assertThat(run(sql, "settlement", "settled-6", day(6)).expect(2).err())
-                        .contains("index adopt");
-                adopt(
-                                sql,
-                                "settlement",
-                                day(6),
-                                "--from=SELECT DISTINCT CAST(event_time AS DATE) AS day FROM invoice_lines")
+                adoptRuns(sql, "settled-*", "--from=SELECT DISTINCT CAST(event_time AS DATE) AS day FROM invoice_lines")
                         .expect(0);
             }
+            skipLacking(sql);
             assertClaimed("settled-4", run(sql, "settlement", "again-4", day(4), "--again"));
             assertThat(first("JRN", run(sql, "settlement", "settled-6", day(6))))
                     .isEqualTo(7);
@@ -77,6 +75,7 @@ class UpgradedExamplesTest {
             assertThat(adopt(sql, "4", "--run=orders-4").expect(0).json().path("warnings"))
                     .hasSize(inputIsRecorded ? 0 : 1);
             adopt(sql, "5", "--run=orders-5").expect(0);
+            skipLacking(sql);
             assertClaimed("orders-5", run(sql, "5", "again-5"));
             assertThat(first("ORD", run(sql, "6", "orders-6"))).isEqualTo(7);
 
@@ -87,6 +86,10 @@ class UpgradedExamplesTest {
         }
 
         void theWeek() {
+            adoptRuns(WEEK.getFirst(), "night-*").expect(0);
+            adoptRuns(WEEK.get(1), "credit-*").expect(0);
+            skipLacking(WEEK.getFirst());
+            skipLacking(WEEK.get(1));
             assertThat(run("CREATE TABLE rates AS SELECT 1 AS rate", "4", "rates", "--replaces=night-2027-01-04")
                             .expect(2)
                             .err())
@@ -115,6 +118,7 @@ class UpgradedExamplesTest {
                     .contains("CREATE UNIQUE INDEX");
             adopt(sql, "", "--set=month=2027-01", "--run=month-2027-01", "--from=SELECT '2027-01' AS month")
                     .expect(0);
+            skipLacking(sql);
             assertClaimed("month-2027-01", run(sql, "", "month-b", "--set=month=2027-01"));
             assertThat(first("MON", run(sql, "", "month-2027-02", "--set=month=2027-02")))
                     .isEqualTo(4);
@@ -123,6 +127,8 @@ class UpgradedExamplesTest {
         void aDayThatTheDataPicks() throws IOException {
             String sql = old("picked") + "CREATE UNIQUE INDEX picked_shipments ON lines (shipment);";
             assertThat(first("PCK", run(old("picked"), "4", "picked-4"))).isEqualTo(1);
+            adoptRuns(sql, "picked-*").expect(0);
+            skipLacking(sql);
             assertThat(first("PCK", run(sql, "6", "picked-6"))).isEqualTo(7);
             assertClaimed("picked-4", run(sql, "4", "picked-4-b"));
             assertThat(run(old("picked"), "4", "picked-4-b", "--again")
@@ -152,6 +158,21 @@ class UpgradedExamplesTest {
                             "--input",
                             cluster.input().resolve(input)),
                     options));
+        }
+
+        private Reckon.Result adoptRuns(String sql, String pattern, Object... options) {
+            return cluster.call(
+                    RunningCluster.join(List.of("index", "adopt", cluster.pipeline(sql), "--run", pattern), options));
+        }
+
+        /** Once its own are adopted, those are the runs of other examples with a table of the same name. */
+        private void skipLacking(String sql) {
+            cluster.call("index", "adopt", cluster.pipeline(sql))
+                    .expect(0)
+                    .json()
+                    .path("lacking")
+                    .forEach(keys -> keys.forEach(
+                            key -> adoptRuns(sql, key.asString(), "--skip").expect(0)));
         }
 
         private String old(String pipeline) throws IOException {

@@ -21,7 +21,7 @@ enum Pipeline {
     REPORT("SELECT '' AS series, 0 AS no LIMIT 0"),
     SKEWED("SELECT '' AS series, 0 AS no LIMIT 0"),
     SETTLEMENT("""
-            SELECT 'INV-' || entity AS series, invoice_no AS no FROM published.invoices
+            SELECT 'FRT-' || entity AS series, invoice_no AS no FROM published.freight_invoices
             UNION ALL SELECT 'CRN-' || entity, credit_note_no FROM published.credit_notes
             UNION ALL SELECT 'STM', statement_no FROM published.carrier_statements
             UNION ALL SELECT 'JRN', entry_no FROM published.journal"""),
@@ -47,6 +47,11 @@ enum Pipeline {
         return Stream.of(values()).filter(pipeline -> pipeline.parts.isEmpty()).toArray(Pipeline[]::new);
     }
 
+    /** Of a {@link Book}. The pipeline without an index has a name of its own, or the first run with one would be refused. */
+    String tableOfShipments() {
+        return this == UNBILLED_WITHOUT_NUMBERS ? "charged" : "billed";
+    }
+
     String sql() {
         try {
             if (!parts.isEmpty()) {
@@ -54,7 +59,7 @@ enum Pipeline {
                 for (String part : parts.split(",", -1)) {
                     sql.append(resource(part));
                 }
-                return sql.toString();
+                return sql.toString().replaceAll("\\bbilled\\b", tableOfShipments());
             }
             return this == SETTLEMENT ? settlement() : resource(name().toLowerCase(Locale.ROOT));
         } catch (IOException e) {
@@ -69,9 +74,12 @@ enum Pipeline {
         return sql.replace("CREATE VIEW", "CREATE TEMP TABLE");
     }
 
-    /** All nights of a trial settle one generated day, so they claim their own names in its place. */
+    /** All nights of a trial settle one generated day, so they claim their own names in its place. Its invoices are named apart from those of {@link #BILLING}, beside which its index would be refused. */
     private static String settlement() throws IOException {
-        return Settlement.sql(false, NightWriter.Format.PARQUET).replaceAll("(?m)^CREATE UNIQUE INDEX .*", "")
+        return Settlement.sql(false, NightWriter.Format.PARQUET)
+                        .replaceAll("(?m)^CREATE UNIQUE INDEX .*", "")
+                        .replaceAll("\\binvoices\\b", "freight_invoices")
+                        .replace("'INV-'", "'FRT-'")
                 + "CREATE TABLE nights AS SELECT getvariable('night') AS night;"
                 + "CREATE UNIQUE INDEX settled_nights ON nights (night);";
     }

@@ -141,7 +141,11 @@ final class Trial implements AutoCloseable {
 
     /** What a job of a book has billed, or its roll-up has seen. */
     List<Delivery.Charge> chargesOf(Job job) {
-        Path table = tablesOf(job.key()).resolve(job.pipeline() == Pipeline.ROLL_UP ? "seen" : "billed");
+        Path table = tablesOf(job.key())
+                .resolve(
+                        job.pipeline() == Pipeline.ROLL_UP
+                                ? "seen"
+                                : job.pipeline().tableOfShipments());
         return RunningCluster.rows(
                         "SELECT shipment, customer, cents FROM read_parquet(" + Sql.literal(table + "/*") + ")")
                 .stream()

@@ -48,7 +48,7 @@ abstract class IndexCases {
                 LAKE.scratch.resolve("arrears.sql"), sql + "CREATE UNIQUE INDEX billed_arrears ON arrears (id)");
 
         String report = LAKE.folder
-                .call("index", "adopt", indexed, "--input", LAKE.tables())
+                .call("index", "adopt", indexed, "--run", "arrears-*")
                 .expect(0)
                 .out();
 

@@ -94,6 +94,7 @@ class ChoiceOfKeyTest {
         String byDay = Claim.DAY.billing(lines).replace("'$own'", "'$own-by-day'");
         office.write("rates.parquet", rates.formatted(0));
         office.publish("first", Claim.IDS.billing(lines), on(4));
+        office.adoptRuns(byDay, "first", "--skip").expect(0);
         office.publish("monday", byDay, on(4));
         office.write("rates.parquet", rates.formatted(4000));
         office.assertClaimed(Claim.IDS.billing(lines), on(5));
@@ -171,6 +172,7 @@ class ChoiceOfKeyTest {
                 FROM 'published/$own-night/invoices/*.parquet' i;
                 CREATE UNIQUE INDEX $own_credited ON invoices (credited);""";
         office.publish("night", BY_IDS);
+        office.adoptRuns(credit.formatted(""), "night", "--skip").expect(0);
         office.publish("first", credit.formatted(""));
         office.assertClaimed(credit.formatted(", 'wrong night' AS reason"));
     }

@@ -1,5 +1,6 @@
 package reckon.acceptance.nights;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.nights.Claim.on;
 import static reckon.acceptance.nights.Claim.shipments;
 
@@ -160,11 +161,12 @@ class DisguisedRepeatsTest {
     }
 
     @Test
-    void inAnotherSeriesUnlessTheIndexHasAnotherNameToo() {
+    void inAnotherSeriesAndUnderAnotherNameOfTheIndex() {
         bill(OF_THE_DAY);
         String secondBook = claim.billing(OF_THE_DAY).replace("'$own'", "'$own-new'");
         office.assertClaimed(secondBook, on(4));
-        office.publish("second", secondBook.replace("$own_", "$own_new_"), on(4));
+        assertThat(office.refusal("second", secondBook.replace("$own_", "$own_new_"), on(4)))
+                .contains("have no claims", office.key("first"));
     }
 
     @Test

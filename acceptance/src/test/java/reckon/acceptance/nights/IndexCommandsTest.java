@@ -31,25 +31,26 @@ class IndexCommandsTest {
     }
 
     @Test
-    void publishedKeysAreAdoptedByTheFirstRunThatDeclaresThem() throws IOException {
+    void publishedKeysAreAdoptedByNameAndOldDuplicatesStayListed() throws IOException {
         String onCodes = UNDECLARED + "CREATE UNIQUE INDEX $own ON lines (code)";
         deliver("1, 2");
-        office.publish("odd */[key]", UNDECLARED, "variables", Map.of("free", "0"));
+        office.publish("odd *//[key]/", UNDECLARED, "variables", Map.of("free", "0"));
         bill("first", UNDECLARED, "2, 3");
-        deliver("4");
+        office.adoptRuns(onCodes, "odd *//[key]/").expect(0);
 
-        String warning =
-                office.run("declared", onCodes, "--set", "free=0").expect(0).err();
+        String warning = office.adoptRuns(onCodes, "first").expect(0).out();
+        assertThat(office.call(List.of("index", "list")).expect(0).out())
+                .contains(office.key("first") + ": adopted, 2 key(s); its adoption found 1 key(s)");
 
         assertThat(warning).contains("1 key(s)", "billed more than once");
-        assertThat(office.call(List.of("show", office.key("odd */[key]")))
+        assertThat(office.call(List.of("show", office.key("odd *//[key]/")))
                         .expect(0)
                         .out())
                 .doesNotContain("will be refused");
         assertThat(RunningCluster.rows("FROM '" + office.warehouse() + "/"
                         + warning.replaceFirst("(?s).*reckon output ([-\\w]+).*", "$1")
                         + "/adopted_duplicates/*.parquet'"))
-                .containsExactly("4,2," + office.key("odd */[key]") + "," + office.key("first"));
+                .containsExactly("4,2," + office.key("first") + "," + office.key("odd *//[key]/"));
         office.call(List.of("retire", office.key("first"))).expect(0);
         deliver("3");
         office.assertClaimed(onCodes, FREE);
@@ -80,12 +81,11 @@ class IndexCommandsTest {
     void aQueryNeedsNoInputAndAWrongTypeCanBeMended(@TempDir Path folder) throws IOException {
         bill("first", UNDECLARED, "1, 2");
         Path file = Files.writeString(folder.resolve("night.sql"), ON_IDS.replace("$own", index()));
-        List<?> adopt = List.of("index", "adopt", file, "--from");
+        List<?> adopt = List.of("index", "adopt", file, "--run", office.key("first"), "--from");
 
         assertThat(office.call(adopt, "FROM lines").expect(2).err()).contains("exactly the index's columns");
         office.call(adopt, "SELECT CAST(code AS VARCHAR) FROM lines").expect(0);
-        office.call(adopt, "SELECT code // 2 FROM lines -- halved", "--run", office.key("first"))
-                .expect(0);
+        office.call(adopt, "SELECT code // 2 FROM lines -- halved").expect(0);
 
         office.assertClaimed(ON_IDS, FREE);
         office.call(List.of("index", "forget", index(), "--all")).expect(0);
@@ -95,7 +95,7 @@ class IndexCommandsTest {
     @Test
     void skippedAndForgottenRunsAreListedAndCanBeBilledAgain() throws IOException {
         bill("skipped", UNDECLARED, "1");
-        assertThat(office.adopt(ON_IDS, "--skip", "--set", "free=0").expect(0).out())
+        assertThat(office.adoptRuns(ON_IDS, "skipped", "--skip").expect(0).out())
                 .contains("'" + office.key("skipped") + "', which stay open to a second bill");
         bill("old", ON_IDS, "2");
         bill("first", ON_IDS, "3, 4");
@@ -105,7 +105,11 @@ class IndexCommandsTest {
         office.call(List.of("index", "forget", index(), "--before", office.key("first")))
                 .expect(0);
 
-        assertThat(office.call(List.of("index", "list", index())).expect(0).out())
+        String ofOtherTests = "(?m)^  (?!" + office.key("") + ").*\\n";
+        assertThat(office.call(List.of("index", "list", index()))
+                        .expect(0)
+                        .out()
+                        .replaceAll(ofOtherTests, ""))
                 .isEqualTo("""
                 $own (id INTEGER): 2 key(s) of 1 run(s)
                   $own-skipped: skipped

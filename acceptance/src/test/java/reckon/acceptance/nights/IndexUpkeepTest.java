@@ -7,15 +7,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.Wait;
 import reckon.plan.ReckonException;
@@ -100,7 +104,10 @@ class IndexUpkeepTest {
     void aRunThatListsOldDuplicatesIsReadOnlyByItsKey() throws IOException {
         office.publish("first", IDS);
         office.publish("twice", IDS);
-        String key = office.adopt(IDS + INDEX).expect(0).out().replaceFirst("(?s).*reckon output ([-\\w]+).*", "$1");
+        String key = office.adoptRuns(IDS + INDEX, "*")
+                .expect(0)
+                .out()
+                .replaceFirst("(?s).*reckon output ([-\\w]+).*", "$1");
         String count =
                 "CREATE TABLE $own_count AS SELECT count(*) AS n FROM read_parquet('published/%s/adopted_duplicates/*.parquet')";
 
@@ -111,16 +118,67 @@ class IndexUpkeepTest {
                 .containsExactly("3");
     }
 
-    /** This is what a leader leaves behind if it dies before it has recorded the adoption. */
     @Test
-    void aRunWhoseClaimsNobodyWaitsForIsRetired() throws IOException {
+    void aFailedAdoptionsRunIsRetiredAndAUsersRunThatLooksLikeItStays() throws IOException {
         String key = "adopt-" + UUID.randomUUID();
-        String sql = "CREATE TABLE adopted_duplicates AS FROM 'in.parquet'";
-        office.publish("users-own", sql);
-        office.submit("left", sql, "key", key);
+        office.publish("users-own", "CREATE TABLE adopted_duplicates AS FROM 'in.parquet'", "key", key);
+        office.publish("first", NO_IDS.replace("'in*.parquet'", "'in*.parquet' WHERE id < 2"));
 
-        await(key, "retired", "true");
-        office.output("users-own").expect(0);
+        assertThat(office.adopt(NO_IDS + INDEX, "--run", office.key("first"))
+                        .expect(2)
+                        .err())
+                .contains("computes another table");
+
+        String builder = office.call(List.of("status", "--json"))
+                .json()
+                .path("runs")
+                .valueStream()
+                .filter(run -> run.path("key").asString().startsWith("adopt-"))
+                .max(Comparator.comparing(
+                        run -> Instant.parse(run.path("submitted").asString())))
+                .orElseThrow()
+                .path("key")
+                .asString();
+        await(builder, "retired", "true");
+        office.call(List.of("output", key)).expect(0);
+        assertThat(office.refusal("second", NO_IDS + INDEX)).contains(office.key("first"));
+    }
+
+    @Test
+    void aRunIsRebuiltWithTheClaimsThatItSaw() throws IOException {
+        String sql = NO_IDS.replace("'in*.parquet'", "'in*.parquet' ANTI JOIN claimed('$own') USING (id)") + INDEX;
+        office.publish("first", sql);
+        office.write("in.parquet", "FROM range(5) t(id)");
+        office.publish("second", sql);
+        office.call(List.of("index", "forget", "$own", "--run", office.key("second")))
+                .expect(0);
+
+        assertThat(office.adoptRuns(sql, "second", "--from", "SELECT 3")
+                        .expect(2)
+                        .err())
+                .contains("claimed 2 key(s)");
+        office.adopt(sql, "--run", office.key("second")).expect(0);
+
+        assertThat(office.call(List.of("index", "list", "$own")).out()).contains("second: adopted, 2 key(s)");
+    }
+
+    @Test
+    void theAdvisedCommandWorksAsPrinted() throws IOException {
+        office.publish("first", IDS);
+        String edited = IDS + INDEX + "CREATE TABLE $own_report AS SELECT 1 AS n";
+        String advice = office.run("second", edited)
+                .expect(2)
+                .err()
+                .lines()
+                .map(String::strip)
+                .filter(line -> line.startsWith("reckon index adopt"))
+                .findFirst()
+                .orElseThrow();
+
+        Reckon.call(Pattern.compile(" ").splitAsStream(advice).skip(1).toArray())
+                .expect(0);
+
+        office.assertClaimed(edited);
     }
 
     private void await(String key, String field, String value) {

@@ -98,6 +98,7 @@ class LastingClaimsTest {
         String month = ChoiceOfKeyTest.MONTH.replace("'$own'", "'$own-months'");
         office.writeCustomers(20, "1.00");
         office.publish("2027-01-04", ChoiceOfKeyTest.NIGHT);
+        office.adoptRuns(month, "*", "--skip").expect(0);
         office.publish("first", month, january);
 
         loseTheLedger();
@@ -168,6 +169,7 @@ class LastingClaimsTest {
     }
 
     private void billTheOthers() {
+        office.adoptRuns(BOTH, "adopted").expect(0);
         bill("declared", BOTH, 2);
         bill("retired", BOTH, 3);
         bill("replaced", BOTH, 5);

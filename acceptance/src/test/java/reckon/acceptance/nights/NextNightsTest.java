@@ -59,7 +59,7 @@ class NextNightsTest {
         office.publish("fees-1", fees, on(1));
         office.write("events/a.csv", shipments(0, 300, 2));
         assertThat(office.refusal("night-2", night)).contains("index adopt");
-        office.adopt(night, "--skip").expect(0);
+        office.adoptRuns(night, "fees-*", "--skip").expect(0);
         bill(2, night);
         bill(3, night);
         office.publish("fees-31", fees, on(31));
@@ -79,13 +79,9 @@ class NextNightsTest {
         tables.forEach(table -> office.publish(table, undeclared.replace("lines", table), "again", true));
         for (String table : tables) {
             String sql = (undeclared + "CREATE UNIQUE INDEX $own_lines ON lines (shipment);").replace("lines", table);
-            if (table.equals("fees")) {
-                assertThat(office.call(List.of("index", "adopt", office.file(sql), "--skip"))
-                                .expect(2)
-                                .err())
-                        .contains("--input");
-            }
-            office.adopt(sql, "--skip").expect(0);
+            assertThat(office.adopt(sql, "--skip").expect(2).err()).contains("--run");
+            office.adoptRuns(sql, table).expect(0);
+            office.adoptRuns(sql, "*", "--skip").expect(0);
             bill(2 + tables.indexOf(table), sql);
             office.write("events/a.csv", shipments(0, 300, 1));
             assertThat(office.refusal("again", sql)).contains("by '" + office.key(table) + "'");

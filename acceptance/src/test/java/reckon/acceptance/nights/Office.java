@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -34,7 +35,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * One test's input folder, keys and series, on a cluster that all tests of this package share. A pipeline with an index
- * and no series needs tables that no test publishes without an index, or such a run is taken for its earlier form.
+ * is refused beside other tests' runs with its table names, so an office skips those, as their operator would.
  */
 final class Office {
     /** {@code $own} stands for the test's own name. */
@@ -106,6 +107,38 @@ final class Office {
 
     /** @param fields more of the request, as names and values in turn */
     JsonNode submit(String name, String sql, Object... fields) {
+        JsonNode run = submitOnce(name, sql, fields);
+        return skipsOthers(sql, run.path("error").asString("")) ? submit(name, sql, fields) : run;
+    }
+
+    /** Returns whether the refusal names runs of other offices, which are then skipped. Its own never are. */
+    private boolean skipsOthers(String sql, String error) {
+        if (!error.contains("have no claims in the unique index")
+                || othersIn(error).isEmpty()) {
+            return false;
+        }
+        Object pipeline = Map.of("sql", sql.replace("$own", own), "input", "");
+        var client = cluster.client(Duration.ofMinutes(1));
+        String lacking = client.post("/v1/indexes/adopt", Map.of("pipeline", pipeline))
+                .path("lacking")
+                .toString();
+        var _ = client.post(
+                "/v1/indexes/adopt", Map.of("pipeline", pipeline, "runs", othersIn(error + lacking), "skip", true));
+        return true;
+    }
+
+    private List<String> othersIn(String text) {
+        return Pattern.compile("['\"](n\\d+)-")
+                .matcher(text)
+                .results()
+                .map(found -> found.group(1))
+                .filter(office -> !office.equals(own))
+                .distinct()
+                .map(office -> office + "-*")
+                .toList();
+    }
+
+    private JsonNode submitOnce(String name, String sql, Object... fields) {
         Map<Object, Object> request =
                 new HashMap<>(Map.of("key", key(name), "sql", sql.replace("$own", own), "input", input.toString()));
         for (int i = 0; i < fields.length; i += 2) {
@@ -156,11 +189,21 @@ final class Office {
 
     /** Runs it through the command. */
     Reckon.Result run(String name, String sql, Object... options) throws IOException {
-        return call(List.of("run", file(sql), "--input", input, "--key", key(name)), options);
+        Reckon.Result result = call(List.of("run", file(sql), "--input", input, "--key", key(name)), options);
+        return skipsOthers(sql, result.err()) ? run(name, sql, options) : result;
     }
 
     Reckon.Result adopt(String sql, Object... options) throws IOException {
         return call(List.of("index", "adopt", file(sql), "--input", input), options);
+    }
+
+    /** Without an input, so from the tables or the variables of the runs that the name or pattern means. */
+    Reckon.Result adoptRuns(String sql, String name, Object... options) {
+        try {
+            return call(List.of("index", "adopt", file(sql), "--run", key(name)), options);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     Reckon.Result call(List<?> command, Object... options) {

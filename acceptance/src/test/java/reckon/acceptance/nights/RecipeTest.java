@@ -34,7 +34,7 @@ class RecipeTest {
                 CREATE TEMP TABLE billed AS FROM 'published/$own-2027-01-04/billed/*.parquet';
                 CREATE TABLE invoices AS SELECT next_number('$own', row_number() OVER (ORDER BY customer)) AS invoice_no,
                     customer, sum(amount) * 0.9 AS total FROM billed GROUP BY customer;""";
-        Object[] replacing = {"replaces", office.key("2027-01-04"), "again", true};
+        Object[] replacing = {"replaces", office.key("2027-01-04"), "drop_keys", true};
         assertThat(office.refusal("2027-01-04-b", reissue, replacing)).contains("_shipments", "does not declare");
         office.publish("2027-01-04-b", reissue + "CREATE UNIQUE INDEX $own_shipments ON billed (shipment);", replacing);
         office.write("north.csv", shipped(31, 80, 10));

@@ -85,7 +85,9 @@ class ReplacingTest {
         deliver(shipments(40_000, 100, 6));
         assertThat(office.refusal("fix", sql, on(6, "replaces", office.key("monday"))))
                 .contains("shares no key", "--again");
-        office.publish("fix", sql, on(6, "replaces", office.key("monday"), "again", true));
+        assertThat(office.refusal("fix", sql, on(6, "replaces", office.key("monday"), "again", true)))
+                .contains("--drop-keys", office.key("first"));
+        office.publish("fix", sql, on(6, "replaces", office.key("monday"), "again", true, "drop_keys", true));
     }
 
     @Test

@@ -101,7 +101,6 @@ record Rules(Set<Claim> indexes, List<Run> runs) {
             reasons.add(Reason.REPEATED);
         }
         Set<Long> taken = claims(others, index);
-        taken.removeAll(former);
         if (!Collections.disjoint(own, taken) && !run.bill.is(Bill.Trait.ALLOW_DUPLICATES)) {
             reasons.add(Reason.CLAIMED);
         }

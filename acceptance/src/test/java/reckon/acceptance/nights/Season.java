@@ -56,7 +56,11 @@ final class Season {
         for (int night = random.nextInt(4); night > 0; night--) {
             submit(List.of(clerk.undeclared()));
         }
-        submit(List.of(clerk.nextNight()));
+        Bill first = clerk.nextNight();
+        if (!rules.runs().isEmpty()) {
+            office.adoptRuns(sql(first), "k*").expect(0);
+        }
+        submit(List.of(first));
         while (counts.getOrDefault("submissions", 0) < SUBMISSIONS) {
             submit(clerk.next(rules));
             String key =
@@ -181,6 +185,7 @@ final class Season {
                                 "day",
                                 LocalDate.of(2027, 1, 1).plusDays(sent.day()).toString()),
                 "again", sent.is(Bill.Trait.AGAIN),
+                "drop_keys", sent.is(Bill.Trait.AGAIN),
                 "allow_duplicates", sent.is(Bill.Trait.ALLOW_DUPLICATES)));
         if (sent.replaces() != null) {
             fields.addAll(List.of("replaces", office.key(sent.replaces())));

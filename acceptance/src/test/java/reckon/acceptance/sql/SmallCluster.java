@@ -90,6 +90,7 @@ final class SmallCluster implements AutoCloseable {
                         new TreeMap<>(),
                         null,
                         null,
+                        null,
                         null),
                 _ -> {});
     }

@@ -28,7 +28,6 @@ import reckon.coordinator.Services;
 import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.compare.ComparedRuns;
-import reckon.coordinator.index.Adoption;
 import reckon.coordinator.index.ClaimBuilder;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
@@ -44,13 +43,13 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Refusal;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
-import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
+import reckon.plan.index.IndexHistory;
 import reckon.schedule.WorkerView;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -58,8 +57,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
-    /** The keys of the runs that are building claims for a request. */
-    public final Set<String> awaitedAdoptions = ConcurrentHashMap.newKeySet();
+    /** By their keys, the runs that are building claims for a request, and what {@code claimed} shows to each. */
+    public final Map<String, Function<String, IndexHistory>> awaitedAdoptions = new ConcurrentHashMap<>();
 
     public final RunChecks checks;
 
@@ -372,6 +371,7 @@ public final class Admission {
                     services.warehouse(),
                     submission.keyAmong(published),
                     submission.request().replaces());
+            Optional.ofNullable(awaitedAdoptions.get(submission.key())).ifPresent(view::show);
             if (submission.isComparison()) {
                 view.compare(new ComparedRuns(services));
             }
@@ -440,22 +440,12 @@ public final class Admission {
                         .awaitWriters(billing.stages().sources(), ticket::waitFor));
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
-        RunProfile profile = repeats.profileOf(submission);
+        RunProfile asked = repeats.profileOf(submission);
+        RunProfile profile = buildsClaims(submission.key()) ? asked.buildingClaims() : asked;
         if (request.dryRun()) {
             Optional.of(TrialWarnings.of(profile, published))
                     .filter(found -> !found.isEmpty())
                     .ifPresent(found -> warnings.put(submission.key(), found));
-        } else if (published.find(submission.key()).isEmpty() && !ticket.id.isEmpty()) {
-            if (profile.use().declared().stream()
-                    .anyMatch(index ->
-                            !published.indexes().adoptable(profile, index).isEmpty())) {
-                ticket.waitFor("the claims of earlier runs, which are being built");
-            }
-            laps.time("adoption", () -> claimBuilder().adoptExact(billing, profile, _ -> true))
-                    .forEach(warning -> warn(submission.key(), warning));
-        } else if (published.find(submission.key()).isEmpty()) {
-            // A queued run cannot wait for another that builds claims, which might be queued behind it.
-            laps.time("adoption", () -> publisher.amend(new Adoption(request, profile).fromVariables(published)));
         }
         return new Prepared(
                 laps.time("encoding", () -> submission.command(billing, profile, published, view.opened())), repeats);
@@ -465,9 +455,13 @@ public final class Admission {
         return new ClaimBuilder(services, publisher, scheduler, this);
     }
 
-    private void warn(String key, String warning) {
-        LOG.warn("Run {}: {}", key, warning);
-        warnings.merge(key, List.of(warning), Lists::join);
+    /** The ledger knows of a run that an earlier leader has submitted. */
+    private boolean buildsClaims(String key) {
+        return awaitedAdoptions.containsKey(key)
+                || services.majority()
+                        .read(view -> view.unfailedRun(key))
+                        .filter(Run::buildsClaims)
+                        .isPresent();
     }
 
     /** What this leader has found while it admitted the key. */

@@ -35,13 +35,15 @@ public record Variables(SortedMap<String, String> read) {
     /**
      * An earlier run's variables, as far as their hashes confirm a recorded period, or a value that is still in use.
      *
-     * @param inAnySpelling whether a recorded day will do, however it was written
+     * @param inAnySpelling whether a day will do however it was written, which its hash does not tell
      */
     public SortedMap<String, String> recoveredFrom(Night earlier, boolean inAnySpelling) {
         SortedMap<String, String> known = new TreeMap<>();
         earlier.variables().forEach((name, hash) -> {
             String period = earlier.values().getOrDefault(name, "");
-            Stream.of(period, period.replace("-", ""), read.getOrDefault(name, ""))
+            Stream<String> recorded = Stream.of(period, period.replace("-", ""))
+                    .filter(text -> inAnySpelling || !PLAIN_DAY.matcher(text).matches());
+            Stream.concat(recorded, Stream.of(read.getOrDefault(name, "")))
                     .filter(text -> hashOf(text).equals(hash))
                     .findFirst()
                     .or(() ->

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -18,22 +19,22 @@ import reckon.api.Caller;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Services;
 import reckon.coordinator.admission.Admission;
-import reckon.coordinator.admission.Billing;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
+import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
+import reckon.plan.index.IndexHistory;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.index.AdoptionSql;
@@ -55,69 +56,41 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         }
     }
 
-    /** Adopts the pipeline's earlier runs as far as that needs no operator's word. Returns the warnings. */
-    public List<String> adoptExact(Billing billing, RunProfile profile, Predicate<String> indexes) {
-        publisher.amend(Lists.filter(
-                new Adoption(billing.request(), profile).fromVariables(admission.visibleRuns()),
-                adopted -> indexes.test(adopted.index())));
-        List<String> warnings = new ArrayList<>();
-        for (UniqueIndex index : billing.pipeline().indexes()) {
-            Supplier<List<Run>> runs = () -> admission.visibleRuns().indexes().adoptable(profile, index.name());
-            if (index.output() != null
-                    && indexes.test(index.name())
-                    && !runs.get().isEmpty()) {
-                // Of two submissions the second finds the work done, and leaves the first one's history as it is.
-                synchronized (admission) {
-                    warnings.addAll(fromOutput(index, index.output(), runs.get(), billing.request()));
-                }
-            }
-        }
-        return warnings;
-    }
-
-    /** Adopts those of the runs that published the table with the index's columns. */
-    private List<String> fromOutput(UniqueIndex index, String table, List<Run> runs, PipelineRequest request) {
-        Target target = new Target(index);
-        Map<Keys, List<KeyColumn>> exact = new LinkedHashMap<>();
-        for (Run run : runs) {
-            try {
-                Keys keys = ofTables(run, AdoptionSql.select(target.names, table));
-                exact.put(keys, columnsOf(keys, target, request));
-            } catch (ReckonException e) {
-                if (e.kind() != USAGE) {
-                    throw e;
-                }
-            }
-        }
-        return build(target, exact, request);
+    /**
+     * What a rebuilt run sees, and what it must match.
+     *
+     * @param compared the tables that the keys' preamble compares, by position
+     */
+    record Scene(Function<String, IndexHistory> claimed, List<String> compared) {
+        static final Scene NONE = new Scene(IndexHistory::empty, List.of());
     }
 
     Keys ofTables(Run run, String query) {
         if (run.retention() != Retention.KEPT) {
             throw new ReckonException(USAGE, "Run '" + run.key() + "' has been retired, so its tables cannot be read.");
         }
-        return AdoptionSql.ofTables(run.key(), Lists.distinct(Lists.map(filesOf(run), OutputFile::table)), query);
+        return AdoptionSql.ofTables(run.key(), tablesOf(run), query);
     }
 
-    /** Returns the warnings. */
-    List<String> adopt(Target target, List<Keys> runs, PipelineRequest request) {
-        Map<Keys, List<KeyColumn>> typed = new LinkedHashMap<>();
-        for (Keys keys : runs) {
-            List<KeyColumn> wanted = typed.values().stream().findFirst().orElse(target.columns);
-            typed.put(keys, columnsOf(keys, new Target(target.index, target.names, wanted), request));
-        }
-        return build(target, typed, request);
+    List<String> tablesOf(Run run) {
+        return Lists.distinct(Lists.map(filesOf(run), OutputFile::table));
+    }
+
+    void adopt(Target target, Map<Keys, List<KeyColumn>> runs, PipelineRequest request, Scene scene) {
+        runs.entrySet().stream()
+                .gather(Gatherers.windowFixed(RUNS_AT_ONCE))
+                .forEach(batch -> buildAtOnce(target, batch, request, scene));
     }
 
     /** With the request's variables and zone, and with its input if the keys are computed from that. */
-    private static PipelineRequest requestFor(String key, List<Keys> runs, Target target, PipelineRequest request) {
+    private static PipelineRequest requestFor(String key, List<Keys> runs, String sql, PipelineRequest request) {
         ObjectNode fields = ApiJson.MAPPER
                 .createObjectNode()
                 .put("key", key)
                 .put(
                         "file",
                         "the keys of " + (runs.size() == 1 ? runs.getFirst().run() : "earlier runs"))
-                .put("sql", AdoptionSql.pipeline(runs, target.names))
+                .put("sql", sql)
                 .put("input", "/")
                 .put("max_rejects", Long.MAX_VALUE);
         List<String> kept = runs.getFirst().preamble().isEmpty()
@@ -139,13 +112,17 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         return admission.planWithoutClaims(request, now, Planning::pipeline);
     }
 
-    private List<KeyColumn> columnsOf(Keys keys, Target target, PipelineRequest request) {
-        Pipeline.Step table = Lists.filter(
-                        bind(requestFor(Amendment.Adopted.KEY_PREFIX, List.of(keys), target, request), Instant.now())
-                                .steps(),
-                        step -> step.name().equals(AdoptionSql.tableOf(0)))
-                .getFirst();
-        List<KeyColumn> columns = AdoptionSql.asKey(table.body().columns(), target.names);
+    List<Column> columnsOf(Keys query, PipelineRequest request) {
+        String sql = "CREATE TABLE %s AS %s".formatted(AdoptionSql.tableOf(0), query.query());
+        Pipeline bound = bind(requestFor(Amendment.Adopted.KEY_PREFIX, List.of(query), sql, request), Instant.now());
+        return Lists.filter(bound.steps(), step -> step.name().equals(AdoptionSql.tableOf(0)))
+                .getFirst()
+                .body()
+                .columns();
+    }
+
+    List<KeyColumn> columnsOf(Keys keys, Target target, PipelineRequest request) {
+        List<KeyColumn> columns = AdoptionSql.asKey(columnsOf(keys, request), target.names);
         if (!target.columns.isEmpty() && !KeyColumn.match(columns, target.columns)) {
             throw new ReckonException(
                     USAGE,
@@ -159,21 +136,44 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         return columns;
     }
 
-    private List<String> build(Target target, Map<Keys, List<KeyColumn>> runs, PipelineRequest request) {
-        return runs.entrySet().stream()
-                .gather(Gatherers.windowFixed(RUNS_AT_ONCE))
-                .flatMap(batch -> buildAtOnce(target, batch, request).stream())
-                .toList();
-    }
-
-    private Optional<String> buildAtOnce(
-            Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request) {
+    private void buildAtOnce(
+            Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request, Scene scene) {
         String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
-        admission.awaitedAdoptions.add(key);
+        List<Keys> queries = Lists.map(runs, Map.Entry::getKey);
+        // Lost claims are compared when they are built again. Waiting for them would leave two lost nights no way on.
+        List<IndexHistory.Held> whole = Lists.filter(
+                standingBeside(target.index, Lists.map(queries, Keys::run)),
+                held -> admission.checks.areWhole(held.run(), held.claims()));
+        IndexHistory others = new IndexHistory(key, runs.getFirst().getValue(), whole, null, List.of());
+        admission.awaitedAdoptions.put(key, name -> name.equals(key) ? others : scene.claimed.apply(name));
         try {
-            return buildUnder(key, target, runs, request);
+            buildUnder(
+                    key,
+                    target,
+                    runs,
+                    requestFor(key, queries, AdoptionSql.pipeline(queries, target.names, others), request),
+                    scene);
         } finally {
             admission.awaitedAdoptions.remove(key);
+        }
+    }
+
+    List<IndexHistory.Held> standingBeside(String index, List<String> keys) {
+        return Lists.filter(
+                admission.visibleRuns().indexes().history(index, null, null).standing(),
+                held -> !keys.contains(held.run()));
+    }
+
+    /** A run that declared the index has recorded how many keys it had. */
+    void requireItsCount(String key, Claims rebuilt) {
+        for (Claims own :
+                admission.visibleRuns().find(key).orElseThrow().profile().use().claims()) {
+            if (own.index().equals(rebuilt.index()) && own.count() != rebuilt.count()) {
+                throw new ReckonException(
+                        USAGE,
+                        "Run '%s' claimed %d key(s) in %s, and this would give it %d."
+                                .formatted(key, own.count(), own.index(), rebuilt.count()));
+            }
         }
     }
 
@@ -182,13 +182,14 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         return Claims.folderOf(index, key + " " + position);
     }
 
-    private Optional<String> buildUnder(
-            String key, Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request) {
+    private void buildUnder(
+            String key,
+            Target target,
+            List<Map.Entry<Keys, List<KeyColumn>>> runs,
+            PipelineRequest request,
+            Scene scene) {
         Run run = await(
-                admission.admit(
-                        requestFor(key, Lists.map(runs, Map.Entry::getKey), target, request),
-                        key,
-                        Caller.CLUSTER.name()),
+                admission.admit(request, key, Caller.CLUSTER.name()),
                 now -> !now.state().isUndecided() && now.state() != Run.State.COMMITTED);
         if (run.state() != Run.State.PUBLISHED) {
             throw new ReckonException(
@@ -197,24 +198,34 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
                             .formatted(target.index, run.result().error()));
         }
         List<OutputFile> files = filesOf(run);
+        for (int table = 0; table < scene.compared.size(); table++) {
+            if (Claims.rowsIn(ofTable(files, AdoptionSql.differenceOf(table))) > 0) {
+                throw new ReckonException(
+                        USAGE,
+                        ("From this input, the pipeline computes another table %s than run '%s' published, so its keys are not what that run"
+                                        + " billed. Adopt with a copy of the SQL as it ran then, with the index added, or use --from.")
+                                .formatted(
+                                        scene.compared.get(table),
+                                        runs.getFirst().getKey().run()));
+            }
+        }
+        long twice = Claims.rowsIn(ofTable(files, Amendment.Adopted.DUPLICATES));
         List<Amendment> adoptions = new ArrayList<>();
+        Map<String, List<OutputFile>> folders = new LinkedHashMap<>();
         for (Map.Entry<Keys, List<KeyColumn>> each : runs) {
             List<OutputFile> own = ofTable(files, AdoptionSql.tableOf(adoptions.size()));
             String folder = folderOf(target.index, key, adoptions.size());
-            services.warehouse().claims().keep(folder, own);
-            adoptions.add(
-                    new Amendment.Adopted(each.getKey().run(), Claims.of(target.index, each.getValue(), folder, own)));
+            Claims claims = Claims.of(target.index, each.getValue(), folder, own);
+            requireItsCount(each.getKey().run(), claims);
+            folders.put(folder, own);
+            adoptions.add(new Amendment.Adopted(
+                    each.getKey().run(), claims, twice == 0 ? null : new Amendment.Duplicates(twice, key)));
         }
+        folders.forEach(services.warehouse().claims()::keep);
         publisher.amend(adoptions);
-        long duplicates = Claims.rowsIn(ofTable(files, Amendment.Adopted.DUPLICATES));
-        if (duplicates > 0) {
-            return Optional.of(
-                    "%d key(s) of the unique index %s were billed more than once, or are NULL, in the runs that it has adopted. The table %s of `reckon output %s` lists them."
-                            .formatted(duplicates, target.index, Amendment.Adopted.DUPLICATES, key));
+        if (twice == 0) {
+            services.majority().apply(new Command.Retire(key, true));
         }
-        services.majority().apply(new Command.Retire(key, true));
-        var _ = await(run, now -> now.retention() == Retention.RETIRED);
-        return Optional.empty();
     }
 
     private static List<OutputFile> ofTable(List<OutputFile> files, String table) {

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.api.IndexRequests;
 import reckon.api.Request;
 import reckon.api.Route;
@@ -12,6 +13,7 @@ import reckon.coordinator.Leadership;
 import reckon.coordinator.RecordedAnswers;
 import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
+import reckon.ledger.Gaps;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
@@ -32,8 +34,8 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     /** @param keys of the standing runs */
     private record Index(String name, String columns, long keys, List<Holder> runs) {}
 
-    /** @param claims declared, adopted, skipped, forgotten, or released if the run is replaced */
-    private record Holder(String key, String claims, long keys) {}
+    /** @param claims declared, adopted, skipped, forgotten, released if the run is replaced, or excused if it only looks like the index's runs */
+    private record Holder(String key, String claims, long keys, Amendment.@Nullable Duplicates duplicates) {}
 
     private record Forgotten(String index, List<String> forgotten) {}
 
@@ -61,13 +63,18 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                             ? new Holder(
                                     entry.run().key(),
                                     entry.origin().name().toLowerCase(Locale.ROOT),
-                                    entry.claims() == null ? 0 : entry.claims().count())
-                            : new Holder(entry.run().key(), "released", 0));
+                                    entry.claims() == null ? 0 : entry.claims().count(),
+                                    entry.duplicates())
+                            : new Holder(entry.run().key(), "released", 0, null));
             return new Index(
                     name,
                     KeyColumn.describe(indexes.columnsOf(name)),
                     runs.stream().mapToLong(Holder::keys).sum(),
-                    runs);
+                    Lists.join(
+                            runs,
+                            Lists.map(
+                                    new Gaps(published, name).all(),
+                                    run -> new Holder(run.key(), "excused", 0, null))));
         }));
     }
 

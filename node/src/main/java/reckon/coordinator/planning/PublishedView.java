@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -44,7 +45,7 @@ public final class PublishedView implements EarlierRuns {
     private final Warehouse warehouse;
     private final @Nullable String key;
     private final @Nullable String replaces;
-    private final boolean showsClaims;
+    private Function<String, IndexHistory> histories;
     private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
     private final Set<String> fruitful = new HashSet<>();
     private final Set<String> empty = new ConcurrentSkipListSet<>();
@@ -52,16 +53,7 @@ public final class PublishedView implements EarlierRuns {
 
     /** @param key null if the request has none, as for {@code explain} */
     public PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
-        this(runs, warehouse, key, replaces, true);
-    }
-
-    private PublishedView(
-            PublishedRuns runs,
-            Warehouse warehouse,
-            @Nullable String key,
-            @Nullable String replaces,
-            boolean showsClaims) {
-        this.showsClaims = showsClaims;
+        histories = index -> runs.indexes().history(index, key, replaces);
         this.runs = runs;
         this.warehouse = warehouse;
         this.key = key;
@@ -79,7 +71,13 @@ public final class PublishedView implements EarlierRuns {
 
     /** For an adoption, which compares no keys and may be there to replace claims that are lost. */
     public PublishedView withoutClaims() {
-        return new PublishedView(runs, warehouse, key, replaces, false);
+        show(index -> new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of()));
+        return this;
+    }
+
+    /** Shows the request these claims in place of the standing ones. */
+    public void show(Function<String, IndexHistory> byIndex) {
+        histories = byIndex;
     }
 
     /** Lets the request read runs and trials by their ids. */
@@ -88,9 +86,7 @@ public final class PublishedView implements EarlierRuns {
     }
 
     public IndexHistory history(String index) {
-        return showsClaims
-                ? runs.indexes().history(index, key, replaces)
-                : new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of());
+        return histories.apply(index);
     }
 
     public PublishedRuns runs() {

@@ -3,14 +3,26 @@ package reckon.plan.index;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change to an index that no run's commit makes. Runs go by their keys. It is a stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Amendment {
     String index();
 
-    /** Claims that were built after the run. They take the place of any that it had. */
-    record Adopted(String run, Claims claims) implements Amendment {
+    /**
+     * Keys that an adoption found to be billed more than once, or NULL.
+     *
+     * @param listedBy the key of the run whose table lists them, for all runs that it has adopted; null for constant keys
+     */
+    record Duplicates(long keys, @Nullable String listedBy) {}
+
+    /**
+     * Claims that were built after the run. They take the place of any that it had.
+     *
+     * @param duplicates null if there were none, and up to stored format 5
+     */
+    record Adopted(String run, Claims claims, @Nullable Duplicates duplicates) implements Amendment {
         /** How the key of a run that builds claims starts. */
         public static final String KEY_PREFIX = "adopt-";
 
@@ -19,6 +31,10 @@ public sealed interface Amendment {
 
         /** The table in which a run that builds claims lists the keys that were billed twice or are NULL. */
         public static final String DUPLICATES = "adopted_duplicates";
+
+        public Adopted(String run, Claims claims) {
+            this(run, claims, null);
+        }
 
         @Override
         public String index() {

@@ -32,9 +32,17 @@ public record IndexHistory(
     /** @param run its key */
     public record Held(String run, Claims claims) {}
 
-    /** What a request's {@code --allow-duplicates} and {@code --again} let it do. */
-    public record Waivers(boolean allowDuplicates, boolean again) {
+    /** What a request's {@code --allow-duplicates}, {@code --again} and {@code --drop-keys} let it do. */
+    public record Waivers(boolean allowDuplicates, boolean again, Boolean dropKeys) {
         public static final Waivers NONE = new Waivers(false, false);
+
+        public Waivers {
+            dropKeys = Objects.requireNonNullElse(dropKeys, false);
+        }
+
+        public Waivers(boolean allowDuplicates, boolean again) {
+            this(allowDuplicates, again, false);
+        }
     }
 
     public static IndexHistory empty(String index) {
@@ -71,12 +79,12 @@ public record IndexHistory(
 
     /** Those that a run must be checked for. */
     public List<Violation> possibleViolations(Waivers waivers) {
-        boolean releases = replaced != null && replaced.claims.count() > 0 && !waivers.again;
+        boolean releases = replaced != null && replaced.claims.count() > 0;
         return Lists.filter(List.of(Violation.values()), violation -> switch (violation) {
             case REPEATED -> true;
             case CLAIMED -> !standing.isEmpty() && !waivers.allowDuplicates;
-            case UNRELATED -> releases;
-            case DROPPED -> releases && !later.isEmpty();
+            case UNRELATED -> releases && !waivers.again;
+            case DROPPED -> releases && !later.isEmpty() && !waivers.dropKeys;
         });
     }
 
@@ -109,7 +117,7 @@ public record IndexHistory(
                         .distinct()
                         .map(IndexHistory::text)
                         .toList();
-            case CLAIMED -> claimedAmong(Lists.filter(own, key -> !former.contains(key)));
+            case CLAIMED -> claimedAmong(own);
             case UNRELATED -> Collections.disjoint(own, former) ? Lists.map(former, IndexHistory::text) : List.of();
             case DROPPED -> Lists.map(Lists.filter(former, key -> !own.contains(key)), IndexHistory::text);
         };

@@ -3,6 +3,7 @@ package reckon.plan.index;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.TaskReport.OutputFile;
 
@@ -15,6 +16,7 @@ import reckon.plan.TaskReport.OutputFile;
  * @param seriesPrefixes for each series that it computes from its rows, the constant start of the name, which may be empty
  * @param turn rises from commit to commit, since a higher run can pass one that was admitted before it; 0 until the commit,
  *     and up to stored format 4
+ * @param buildsClaims whether the leader has submitted it for an adoption; null up to stored format 5
  */
 public record IndexUse(
         List<Claims> claims,
@@ -22,7 +24,8 @@ public record IndexUse(
         List<String> series,
         List<String> seriesPrefixes,
         IndexHistory.Waivers waivers,
-        Long turn) {
+        Long turn,
+        @Nullable Boolean buildsClaims) {
     public static final IndexUse NONE =
             new IndexUse(List.of(), List.of(), List.of(), List.of(), IndexHistory.Waivers.NONE);
 
@@ -36,11 +39,15 @@ public record IndexUse(
             List<String> series,
             List<String> seriesPrefixes,
             IndexHistory.Waivers waivers) {
-        this(claims, claimed, series, seriesPrefixes, waivers, 0L);
+        this(claims, claimed, series, seriesPrefixes, waivers, 0L, false);
     }
 
     public IndexUse inTurn(long number) {
-        return new IndexUse(claims, claimed, series, seriesPrefixes, waivers, number);
+        return new IndexUse(claims, claimed, series, seriesPrefixes, waivers, number, buildsClaims);
+    }
+
+    public IndexUse buildingClaims() {
+        return new IndexUse(claims, claimed, series, seriesPrefixes, waivers, turn, true);
     }
 
     /** The names of its indexes, sorted. */
@@ -64,6 +71,12 @@ public record IndexUse(
     /** @param files all that the run commits */
     public IndexUse writtenAs(List<OutputFile> files) {
         return new IndexUse(
-                Lists.map(claims, own -> own.writtenAs(files)), claimed, series, seriesPrefixes, waivers, turn);
+                Lists.map(claims, own -> own.writtenAs(files)),
+                claimed,
+                series,
+                seriesPrefixes,
+                waivers,
+                turn,
+                buildsClaims);
     }
 }

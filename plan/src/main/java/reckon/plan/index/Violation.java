@@ -48,7 +48,7 @@ public enum Violation {
                                 .formatted(replaced, count, keys);
                     case DROPPED ->
                         ("this run drops %s key(s) of '%s', which it replaces: %s. Later runs may have left them out: %s."
-                                        + " To release them all the same, add --again.")
+                                        + " To release them all the same, add --drop-keys.")
                                 .formatted(count, replaced, keys, names(history.later()));
                 };
     }

@@ -11,8 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Type;
 import reckon.plan.index.Amendment;
-import reckon.plan.index.Histories;
+import reckon.plan.index.IndexHistory;
 import reckon.plan.index.KeyColumn;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
@@ -46,10 +47,7 @@ public final class AdoptionSql {
             Set<String> words = Definition.mentionedIn(parsed);
             String with = Sql.commas(
                     Lists.filter(tables, table -> words.contains(table.toLowerCase(Locale.ROOT))),
-                    table -> "%s AS (FROM read_parquet(%s, hive_partitioning = false))"
-                            .formatted(
-                                    Sql.identifier(table),
-                                    Sql.literal(FileReads.PUBLISHED + Sql.glob(run) + "/" + table + "/*.parquet")));
+                    table -> "%s AS (FROM %s)".formatted(Sql.identifier(table), published(run, table)));
             return new Keys(
                     run,
                     "",
@@ -60,22 +58,45 @@ public final class AdoptionSql {
         }
     }
 
-    /** The pipeline as it would have run then, but without outputs, checks and numbers, and with nothing claimed. */
-    public static Keys ofInput(String run, String fileName, String sql, String index, Instant admitted) {
+    /** A path drops empty parts, so a key's slashes go into brackets. */
+    private static String published(String run, String table) {
+        return "read_parquet(%s, hive_partitioning = false)"
+                .formatted(Sql.literal(FileReads.PUBLISHED + Sql.glob(run).replace("/", "[/]") + "/" + Sql.glob(table)
+                        + "/*.parquet"));
+    }
+
+    /** The pipeline as it would have run then, but without outputs, checks and numbers. */
+    public static String asItRan(String fileName, String sql, Instant admitted) {
         try {
-            StringBuilder preamble =
-                    new StringBuilder("CREATE MACRO " + NO_NUMBER + "(series, n) AS CAST(n AS BIGINT);\n");
-            for (Definition statement : ClaimedKeys.expand(Script.parse(sql), Histories.NONE)) {
-                if (statement.kind() == Definition.Kind.INDEX && statement.key().equals(index)) {
-                    return new Keys(
-                            run, preamble.toString(), select(statement.columns(), IndexStatement.tableOf(statement)));
-                }
-                preamble.append(restated(statement, new Clock(admitted)));
-            }
-            throw new Refusal("there is no index " + index);
+            return "CREATE MACRO " + NO_NUMBER + "(series, n) AS CAST(n AS BIGINT);\n"
+                    + String.join("", Lists.map(Script.parse(sql), each -> restated(each, new Clock(admitted))));
         } catch (Refusal refusal) {
             throw refusal.in(fileName, 1);
         }
+    }
+
+    /** The output that has a row if the table at this position differs from the published one. */
+    public static String differenceOf(int table) {
+        return "adopted_difference_" + table;
+    }
+
+    /** Compares a table with the one that the run published. The last digits of a DOUBLE depend on the release. */
+    public static String comparison(String run, String table, List<Column> columns, int position) {
+        String values = each(
+                columns,
+                i -> (columns.get(i).type().kind() == Type.Kind.DOUBLE
+                                ? "CAST(TRY_CAST(%s AS FLOAT) AS VARCHAR) AS %s"
+                                : "CAST(%s AS VARCHAR) AS %s")
+                        .formatted(Sql.identifier(columns.get(i).name()), ClaimedKeys.key(i)));
+        return """
+                CREATE TABLE %s AS SELECT true AS differs FROM (SELECT %s, 1 AS side FROM %s UNION ALL \
+                SELECT %2$s, -1 AS side FROM %s) GROUP BY %s HAVING sum(side) <> 0 LIMIT 1;
+                """.formatted(
+                        differenceOf(position),
+                        values,
+                        Sql.identifier(table),
+                        published(run, table),
+                        ClaimedKeys.keys(columns));
     }
 
     private static String restated(Definition statement, Clock clock) {
@@ -103,8 +124,22 @@ public final class AdoptionSql {
         return Amendment.Adopted.TABLE_PREFIX + run;
     }
 
-    /** @param columns the names of the index's */
-    public static String pipeline(List<Keys> runs, List<String> columns) {
+    public static Keys ofConstants(String run, List<KeyColumn> columns, List<List<String>> keys) {
+        String casts = each(
+                columns,
+                i -> "CAST(%s AS %s)"
+                        .formatted(ClaimedKeys.key(i), columns.get(i).type()));
+        String rows = keys.isEmpty()
+                ? "SELECT " + each(columns, _ -> "NULL") + " WHERE false"
+                : "VALUES " + Sql.commas(keys, key -> "(" + Sql.commas(key, Sql::literal) + ")");
+        return new Keys(run, "", "SELECT %s FROM (%s) constants(%s)".formatted(casts, rows, ClaimedKeys.keys(columns)));
+    }
+
+    /**
+     * @param columns the names of the index's
+     * @param others the standing claims of all other runs, which {@code claimed} must know by their index's name
+     */
+    public static String pipeline(List<Keys> runs, List<String> columns, IndexHistory others) {
         String keys = ClaimedKeys.keys(columns);
         String anyNull = ClaimedKeys.anyNull(columns);
         StringBuilder sql = new StringBuilder();
@@ -115,16 +150,25 @@ public final class AdoptionSql {
                     """.formatted(runs.get(run).preamble, run, runs.get(run).query, keys, tableOf(run), anyNull));
         }
         String all = IntStream.range(0, runs.size())
-                .mapToObj(run -> "SELECT %s, %d AS run FROM \"billed by %2$d\"".formatted(keys, run))
+                .mapToObj(run -> "SELECT %s, %s AS holder FROM \"billed by %d\""
+                        .formatted(keys, Sql.literal(runs.get(run).run), run))
                 .collect(Collectors.joining(" UNION ALL "));
+        String claimed = others.standing().isEmpty()
+                ? ""
+                : " UNION ALL SELECT %s, holder FROM (%s) SEMI JOIN (%s) USING (%1$s)"
+                        .formatted(keys, ClaimedKeys.standing(others, others.widest(others.columns())), all);
+        if (!claimed.isEmpty()) {
+            // Only the files of claims that a pipeline names can be read.
+            sql.append(
+                    "CREATE VIEW \"claimed by others\" AS FROM claimed(%s);\n".formatted(Sql.literal(others.index())));
+        }
         return sql
                 + """
-                CREATE TABLE %s AS SELECT %s, count(*) AS times_billed, %s[min(run) + 1] AS first_run, \
-                %3$s[max(run) + 1] AS last_run FROM (%s) GROUP BY %s HAVING count(*) > 1 OR %s""".formatted(
+                CREATE TABLE %s AS SELECT %s, count(*) AS times_billed, min(holder) AS first_run, \
+                max(holder) AS last_run FROM (%s) GROUP BY %s HAVING count(*) > 1 OR %s""".formatted(
                                 Amendment.Adopted.DUPLICATES,
                                 each(columns, i -> ClaimedKeys.key(i) + " AS " + Sql.identifier(columns.get(i))),
-                                Sql.list(Lists.map(runs, Keys::run)),
-                                all,
+                                all + claimed,
                                 keys,
                                 anyNull);
     }

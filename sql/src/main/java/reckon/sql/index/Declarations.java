@@ -17,10 +17,14 @@ import reckon.sql.script.Token;
  *
  * @param indexes the names of each one's columns
  * @param series those that it names by a plain string
- * @param computesSeries whether it names any in another way
+ * @param seriesPrefixes for each of the others, the string that it starts with, which may be empty
  */
 public record Declarations(
-        SortedMap<String, List<String>> indexes, List<String> tables, List<String> series, boolean computesSeries) {
+        SortedMap<String, List<String>> indexes,
+        SortedMap<String, String> indexedTables,
+        List<String> tables,
+        List<String> series,
+        List<String> seriesPrefixes) {
 
     public static Declarations of(String fileName, String sql) {
         List<Definition> statements;
@@ -30,7 +34,9 @@ public record Declarations(
             throw refusal.in(fileName, 1);
         }
         SortedMap<String, List<String>> indexes = new TreeMap<>();
+        SortedMap<String, String> indexedTables = new TreeMap<>();
         for (Definition index : Lists.filter(statements, each -> each.kind() == Definition.Kind.INDEX)) {
+            indexedTables.put(index.key(), IndexStatement.tableOf(index));
             indexes.put(index.key(), Lists.map(index.columns(), name -> name.toLowerCase(Locale.ROOT)));
         }
         Fragment file = Fragment.of(sql);
@@ -44,8 +50,13 @@ public record Declarations(
                         && file.at(at + 3).is(","));
         return new Declarations(
                 indexes,
+                indexedTables,
                 Lists.map(Lists.filter(statements, each -> each.kind() == Definition.Kind.TABLE), Definition::name),
                 Lists.map(plain, at -> file.at(at + 2).text()),
-                plain.size() < calls.size());
+                Lists.map(
+                        Lists.filter(calls, at -> !plain.contains(at)),
+                        at -> file.at(at + 2).kind() == Token.Kind.STRING
+                                ? file.at(at + 2).text()
+                                : ""));
     }
 }

@@ -122,16 +122,10 @@ public record IndexStatement(
                         .formatted(anyNull, keys, own));
         if (violations.contains(Violation.CLAIMED)) {
             parts.add(
-                    "SELECT 2, %s, count(*), min(holder), max(holder) FROM %3$s JOIN (%2$s) USING (%1$s)%4$s GROUP BY %1$s"
-                            .formatted(
-                                    keys,
-                                    ClaimedKeys.standing(history, types),
-                                    own,
-                                    history.replaced() == null
-                                            ? ""
-                                            : " ANTI JOIN (" + former + ") USING (" + keys + ")"));
+                    "SELECT 2, %s, count(*), min(holder), max(holder) FROM %3$s JOIN (%2$s) USING (%1$s) GROUP BY %1$s"
+                            .formatted(keys, ClaimedKeys.standing(history, types), own));
         }
-        if (violations.contains(Violation.UNRELATED)) {
+        if (violations.contains(Violation.UNRELATED) || violations.contains(Violation.DROPPED)) {
             parts.add("SELECT 3, %s, 1, '', '' FROM (%s) ANTI JOIN %s USING (%1$s)".formatted(keys, former, own));
         }
         return String.join(" UNION ALL ", parts);

@@ -1,0 +1,109 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.RunningCluster.table;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A run that declared no index gets claims only on an operator's word, and only those of what it billed. */
+@ExtendWith(Office.Opener.class)
+class AdoptedNightsTest {
+    private static final String LINES = "CREATE TABLE $own_lines AS SELECT *, 'Acme' AS customer FROM 'in.parquet';";
+    private static final String ON_IDS = "CREATE UNIQUE INDEX $own ON $own_lines (id);";
+    private static final String ON_THE_DAY = """
+            CREATE TEMP TABLE settled AS SELECT getvariable('day') AS day;
+            CREATE UNIQUE INDEX $own_days ON settled (day);
+            """;
+
+    private final Office office;
+
+    AdoptedNightsTest(Office office) {
+        this.office = office;
+        deliver(0, 3);
+    }
+
+    @Test
+    void aRefusedTryLeavesNothingBehind() {
+        String mistaken = LINES + ON_IDS.replace("(id)", "(customer)");
+        office.publish("first", LINES);
+        office.refusal("second", mistaken);
+        assertThat(office.call(List.of("index", "list", "--json")).expect(0).out())
+                .doesNotContain(office.key("first"));
+
+        office.adoptRuns(mistaken, "first").expect(0);
+        office.forgetAll();
+        assertThat(office.refusal("second", LINES + ON_IDS)).contains("--run " + office.key("first"));
+        office.adoptRuns(LINES + ON_IDS, "first").expect(0);
+        office.assertClaimed(LINES + ON_IDS);
+    }
+
+    @Test
+    void aSkipNeedsNamesAndTouchesNoOtherRun() throws IOException {
+        office.publish("east", LINES + ON_IDS.replace("INDEX $own", "INDEX $own_east"));
+        office.publish("first", LINES);
+        assertThat(office.adopt(LINES + ON_IDS, "--skip").expect(2).err()).contains("--run");
+        office.adoptRuns(LINES + ON_IDS, "east", "--skip").expect(0);
+        assertThat(office.refusal("second", LINES + ON_IDS)).contains("1 run(s)", "--run " + office.key("first"));
+    }
+
+    @Test
+    void aPreviewGetsNoClaims() {
+        String preview = LINES.replace(";", " ANTI JOIN claimed('$own') USING (id);");
+        office.publish("monday", preview + ON_IDS);
+        deliver(2, 4);
+        office.publish("preview", preview);
+        assertThat(office.refusal("tuesday", preview + ON_IDS)).contains(office.key("preview"));
+        office.adoptRuns(preview + ON_IDS, "preview", "--skip").expect(0);
+        assertThat(table(office.publish("tuesday", preview + ON_IDS), "*_lines"))
+                .containsExactly("3,Acme");
+    }
+
+    @Test
+    void aDayIsNotAdoptedFromAnotherNightsInput() throws IOException {
+        office.publish("first", LINES);
+        deliver(10, 20);
+        assertThat(office.adopt(LINES + ON_THE_DAY, "--run=$own-first", "--set=day=2027-01-05")
+                        .expect(2)
+                        .err())
+                .contains("in.parquet differs");
+    }
+
+    @Test
+    void twoPipelinesOfOneSeriesEachAdoptTheirOwn() {
+        office.publish("freight-4", invoices("freight"), on("2027-01-04"));
+        office.publish("fees-4", invoices("fees"), on("2027-01-04"));
+        office.publish("fees-5", invoices("fees"), on("2027-01-05"));
+        office.adoptRuns(indexed("freight"), "freight-*").expect(0);
+        office.adoptRuns(indexed("fees"), "fees-*").expect(0);
+        office.adoptRuns(indexed("freight"), "fees-*", "--skip").expect(0);
+        office.adoptRuns(indexed("fees"), "freight-*", "--skip").expect(0);
+
+        assertThat(office.refusal("again", indexed("fees"), on("2027-01-04"))).contains("by '" + office.key("fees-4"));
+        office.publish("freight-5", indexed("freight"), on("2027-01-05"));
+        office.publish("fees-6", indexed("fees"), on("2027-01-06"));
+        office.publish("freight-6", indexed("freight"), on("2027-01-06"));
+    }
+
+    private static String invoices(String kind) {
+        return """
+                CREATE TABLE $own_%s AS SELECT *, getvariable('day') AS day FROM 'in.parquet';
+                CREATE TABLE $own_invoices AS SELECT next_number('$own', row_number() OVER (ORDER BY id)) AS no FROM 'in.parquet';
+                """.formatted(kind);
+    }
+
+    private static String indexed(String kind) {
+        return invoices(kind) + ON_THE_DAY.replace("_days", "_days_of_" + kind).replace("('day')", "('day')::DATE");
+    }
+
+    private static Object[] on(String day) {
+        return new Object[] {"variables", Map.of("day", day), "again", true};
+    }
+
+    private void deliver(int first, int end) {
+        office.write("in.parquet", "FROM range(%d, %d) t(id)".formatted(first, end));
+    }
+}

@@ -1,0 +1,116 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.RunningCluster.rows;
+import static reckon.acceptance.cluster.RunningCluster.table;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.cluster.Manual;
+import reckon.acceptance.cluster.Reckon;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.plan.Installation;
+import reckon.plan.Lists;
+
+/** Claims that are computed from a night's old input, where a test needs a cluster of its own. */
+class RebuiltClaimsTest {
+    private static final Object[] SMALL = {"--workers", 1, "--worker-memory", "600m"};
+
+    @Test
+    void theManualsMoveToManyNightsBillsWhatTheOldNightPassedOverAndNothingTwice(@TempDir Path folder)
+            throws Exception {
+        for (String name : List.of("settlement.sql", "many-nights.sql")) {
+            Files.writeString(folder.resolve(name), Manual.text("examples/settlement/" + name));
+        }
+        Path night = folder.resolve("drop/2027-01-04");
+        Reckon.call("generate", night, "--events", "1e5", "--rising-ids").expect(0);
+        String day = "--set=day=2027-01-04";
+        Reckon.call(
+                        "reference",
+                        folder.resolve("many-nights.sql"),
+                        "--input",
+                        night,
+                        day,
+                        "--out",
+                        folder.resolve("all"))
+                .expect(0);
+        try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
+            cluster.call("run", folder.resolve("settlement.sql"), "--input", night, day, "--key=night-2027-01-04")
+                    .expect(0);
+            Object[] moved = {
+                "run", folder.resolve("many-nights.sql"), "--input", night, day, "--key=night-2027-01-04-b"
+            };
+            assertThat(cluster.call(moved).expect(2).err()).contains("--run night-2027-01-04");
+
+            String reckon = "reckon() { \"$0\" \"$@\" --cluster cluster; }\n";
+            String steps = Manual.blocks("docs/billing-once.md", "sh").getLast();
+            Reckon.call(Installation.reckon(List.of(), List.of())
+                            .command(
+                                    "bash",
+                                    "-ec",
+                                    reckon + steps,
+                                    Installation.home().resolve("bin/reckon").toString())
+                            .directory(folder.toFile()))
+                    .expect(0);
+            cluster.call(moved).expect(0);
+
+            String charges = "SELECT shipment_id, kind FROM '%s/invoice_lines/*.parquet' ORDER BY ALL";
+            assertThat(rows(charges.formatted(cluster.warehouse() + "/night-*-b")))
+                    .isNotEmpty();
+            assertThat(rows(charges.formatted(cluster.warehouse() + "/night-*")))
+                    .isEqualTo(rows(charges.formatted(folder.resolve("all"))));
+        }
+    }
+
+    @Test
+    void aNightThatARestoreHasLostGetsItsClaimsBack(@TempDir Path folder) throws IOException {
+        String sql = """
+                CREATE TABLE billed AS FROM read_parquet(getvariable('file')) ANTI JOIN claimed('ids') USING (id);
+                CREATE UNIQUE INDEX ids ON billed (id);
+                """;
+        File backup = folder.resolve("backup").toFile();
+        try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
+            cluster.writeInput("monday.parquet", "FROM range(1, 4) t(id)");
+            cluster.writeInput("tuesday.parquet", "FROM range(3, 7) t(id)");
+            cluster.writeInput("wednesday.parquet", "FROM range(6, 9) t(id)");
+            cluster.run("monday", sql, "--set=file=monday.parquet").expect(0);
+            Reckon.call("cluster", "stop", "--dir", cluster.dir()).expect(0);
+            FileUtils.copyDirectory(cluster.warehouse().toFile(), backup);
+            cluster.start();
+            cluster.run("tuesday", sql, "--set=file=tuesday.parquet").expect(0);
+            Reckon.call("cluster", "stop", "--dir", cluster.dir()).expect(0);
+            FileUtils.deleteDirectory(cluster.warehouse().toFile());
+            FileUtils.copyDirectory(backup, cluster.warehouse().toFile());
+            cluster.start();
+            cluster.call("coordinator", "recover", "--accept-loss").expect(0);
+
+            assertThat(adoptTuesday(cluster, sql + "-- edited").expect(2).err()).contains("--unverified");
+            adoptTuesday(cluster, sql + "-- edited", "--unverified").expect(0);
+            adoptTuesday(cluster, sql).expect(0);
+            assertThat(table(
+                            cluster.run("wednesday", sql, "--set=file=wednesday.parquet")
+                                    .expect(0)
+                                    .json(),
+                            "billed"))
+                    .containsExactly("7", "8");
+        }
+    }
+
+    private static Reckon.Result adoptTuesday(RunningCluster cluster, String sql, Object... options) {
+        List<Object> words = List.of(
+                "index",
+                "adopt",
+                cluster.pipeline(sql),
+                "--run=tuesday",
+                "--input",
+                cluster.input(),
+                "--set=file=tuesday.parquet");
+        return cluster.call(Lists.join(words, List.of(options)).toArray());
+    }
+}

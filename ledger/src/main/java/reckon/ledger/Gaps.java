@@ -1,0 +1,172 @@
+package reckon.ledger;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
+import reckon.plan.RunProfile;
+
+/**
+ * The runs that look like an index's own, and have neither claims in it nor a skip. Likeness only refuses a run and
+ * shows a gap. Whose rows they are is for an operator to say.
+ */
+public record Gaps(PublishedRuns published, String index) {
+    private record Declaring(String index) {}
+
+    /** What can be seen of a pipeline from outside. */
+    private record Look(Set<String> tables, List<String> series, List<String> prefixes) {
+        static Look of(RunProfile profile, Collection<String> drawn) {
+            return new Look(
+                    Set.copyOf(Lists.map(profile.ownTables(), name -> name.toLowerCase(Locale.ROOT))),
+                    Lists.join(profile.use().series(), drawn),
+                    profile.use().seriesPrefixes());
+        }
+
+        static Look of(Run run) {
+            return of(run.profile(), run.result().drawn().keySet());
+        }
+
+        boolean isLike(Look other) {
+            return !Collections.disjoint(tables, other.tables) || sharesASeriesWith(other);
+        }
+
+        boolean sharesASeriesWith(Look other) {
+            return !Collections.disjoint(series, other.series) || beginsANameOf(other) || other.beginsANameOf(this);
+        }
+
+        /** An empty prefix tells nothing until the commit, which knows the names. */
+        private boolean beginsANameOf(Look other) {
+            return prefixes.stream()
+                    .filter(prefix -> !prefix.isEmpty())
+                    .anyMatch(prefix -> Lists.join(other.series, other.prefixes).stream()
+                            .anyMatch(name -> name.startsWith(prefix)));
+        }
+    }
+
+    private record Kind(Look look, List<String> indexes) {
+        static Kind of(Run run) {
+            return new Kind(
+                    Look.of(run.profile(), List.of()), run.profile().use().declared());
+        }
+    }
+
+    /** The standing runs for which the pipeline is refused. */
+    public List<Run> before(RunProfile pipeline) {
+        return before(pipeline, List.of(), List.of());
+    }
+
+    /**
+     * @param drawn the pipeline's series, as far as they are known
+     * @param open the undecided runs that were admitted before it
+     */
+    List<Run> before(RunProfile pipeline, Collection<String> drawn, List<Run> open) {
+        Look own = Look.of(pipeline, drawn);
+        List<Run> alike = Lists.filter(
+                Lists.join(
+                        withoutClaims(),
+                        Lists.filter(open, run -> !indexesOf(run).contains(index))),
+                run -> !run.buildsClaims()
+                        && !run.key().equals(pipeline.replaces())
+                        && (own.isLike(Look.of(run)) || sharesAnIndexWithAnAdoptedRun(run)));
+        if (alike.isEmpty()) {
+            return alike;
+        }
+        Set<Kind> neighbours = neighboursOf(pipeline, alike);
+        List<String> foreign = Lists.filter(
+                published.indexes().names(),
+                other -> !pipeline.use().declared().contains(other)
+                        && skipsARunOf(index, other)
+                        && skipsARunOf(other, index));
+        return Lists.filter(
+                alike,
+                run -> lastAlike(run) == null
+                        ? Collections.disjoint(run.profile().use().declared(), foreign)
+                        : !hasRunBeside(run) && !neighbours.contains(Kind.of(run)) && mayBeANightBetween(run, own));
+    }
+
+    /** Until a run has declared the index, forgetting only takes an adoption back. */
+    private List<Run> withoutClaims() {
+        List<Run> never = published.indexes().withoutEntry(index);
+        return declaring().isEmpty()
+                ? Lists.join(Lists.filter(runsWith(index, Indexes.Origin.FORGOTTEN), published::stands), never)
+                : never;
+    }
+
+    /** A renamed index must also cover the nights from before the tables and series were renamed. */
+    private boolean sharesAnIndexWithAnAdoptedRun(Run run) {
+        return declaring().isEmpty() && published.indexes().haveMet(index, indexesOf(run));
+    }
+
+    private boolean skipsARunOf(String skipping, String other) {
+        return runsWith(skipping, Indexes.Origin.SKIPPED).stream()
+                .anyMatch(run -> indexesOf(run).contains(other));
+    }
+
+    /**
+     * The kinds of run that are known to be another pipeline's, so that they do not stop this one night after night. One
+     * of them was skipped or has run beside the index, none was adopted, and they differ by more than a missing index.
+     */
+    private Set<Kind> neighboursOf(RunProfile pipeline, List<Run> alike) {
+        Set<Kind> kinds = new HashSet<>(kindsWith(Indexes.Origin.SKIPPED));
+        alike.stream().filter(this::hasRunBeside).map(Kind::of).forEach(kinds::add);
+        kinds.removeAll(kindsWith(Indexes.Origin.ADOPTED));
+        kinds.removeIf(kind -> kind.look.equals(Look.of(pipeline, List.of()))
+                && pipeline.use().declared().containsAll(kind.indexes));
+        return kinds;
+    }
+
+    private Set<Kind> kindsWith(Indexes.Origin origin) {
+        return Set.copyOf(Lists.map(runsWith(index, origin), Kind::of));
+    }
+
+    private List<Run> runsWith(String name, Indexes.Origin origin) {
+        return published.indexes().entriesOf(name).stream()
+                .filter(entry -> entry.origin() == origin)
+                .map(Indexes.Entry::run)
+                .toList();
+    }
+
+    private List<Run> declaring() {
+        return published.matching(
+                new Declaring(index), (_, any) -> any.profile().use().declared().contains(index));
+    }
+
+    /** The standing runs without an entry that look like a run which has declared the index, oldest first. */
+    public List<Run> all() {
+        return Lists.filter(published.indexes().withoutEntry(index), run -> lastAlike(run) != null);
+    }
+
+    /** The latest run that has declared the index and looks like this one. Without one, the index is new to it. */
+    private @Nullable Run lastAlike(Run run) {
+        Look look = Look.of(run);
+        return declaring().reversed().stream()
+                .filter(declaring -> look.isLike(Look.of(declaring)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean hasRunBeside(Run run) {
+        Run last = lastAlike(run);
+        return last != null && run.state().isCommitted() && PublishedRuns.IN_TURNS.compare(run, last) < 0;
+    }
+
+    /** Once an index is in use, one common table name does not stop a night: the run must lack little but the index. */
+    private boolean mayBeANightBetween(Run run, Look own) {
+        Look look = Look.of(run);
+        return indexesOf(run).isEmpty()
+                ? own.sharesASeriesWith(look)
+                        || look.tables.containsAll(own.tables)
+                        || (own.series.equals(look.series) && own.prefixes.equals(look.prefixes))
+                : published.indexes().haveMet(index, indexesOf(run));
+    }
+
+    private List<String> indexesOf(Run run) {
+        return run.state().isUndecided()
+                ? run.profile().use().declared()
+                : published.indexes().declaredBy(run.key());
+    }
+}

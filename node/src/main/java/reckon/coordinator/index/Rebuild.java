@@ -1,0 +1,228 @@
+package reckon.coordinator.index;
+
+import static reckon.coordinator.index.AdoptionRequest.mistake;
+import static reckon.coordinator.index.AdoptionRequest.require;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reckon.api.PipelineRequest;
+import reckon.api.RunStatus;
+import reckon.coordinator.admission.InputVersions;
+import reckon.coordinator.admission.RunDigest;
+import reckon.coordinator.admission.Variables;
+import reckon.coordinator.planning.Planning;
+import reckon.input.catalog.PinnedCopies;
+import reckon.ledger.Indexes;
+import reckon.ledger.Run;
+import reckon.plan.Column;
+import reckon.plan.Json;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.RunProfile;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.index.IndexHistory;
+import reckon.plan.index.KeyColumn;
+import reckon.plan.index.UniqueIndex;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
+import reckon.sql.Sql;
+import reckon.sql.index.AdoptionSql;
+import reckon.sql.index.Declarations;
+import reckon.sql.index.KeyOrigins;
+import reckon.sql.script.Wording;
+
+/**
+ * Computes a run's claims from its old input, and proves what it can: the input, the variables and the tables must be
+ * the run's. It blocks.
+ *
+ * @param warnings gets what could not be proved
+ */
+record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified, Collection<String> warnings) {
+    void adopt(Run run, List<String> names) {
+        Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
+        requireItsVariables(run);
+        Pipeline pipeline = builder.bind(request, admitted);
+        // A restore loses a night's tables and records with its claims. Its very request needs none of them as proof.
+        new Rebuild(builder, request, unverified || isItsVeryRequest(run, pipeline.sources()), warnings)
+                .adopt(run, names, pipeline, admitted);
+    }
+
+    private void adopt(Run run, List<String> names, Pipeline pipeline, Instant admitted) {
+        requireItsInput(run, pipeline.sources());
+        for (UniqueIndex index : Lists.filter(pipeline.indexes(), each -> names.contains(each.name()))) {
+            boolean isConstant =
+                    index.constantKeys() != null && pipeline.claimed().isEmpty();
+            if (isConstant && unrecordedVariables(run).isEmpty()) {
+                new ConstantClaims(builder, request).adopt(Map.of(run.key(), index.claims()));
+            } else {
+                build(run, pipeline, index, admitted);
+            }
+        }
+    }
+
+    private void build(Run run, Pipeline pipeline, UniqueIndex index, Instant admitted) {
+        require(
+                Planning.publishedPaths(pipeline.sources()).isEmpty(),
+                "%s reads published/, which has changed since run '%s', so its input does not tell what it billed. Use --from."
+                        .formatted(request.file(), run.key()));
+        StringBuilder preamble = new StringBuilder(AdoptionSql.asItRan(request.file(), request.sql(), admitted));
+        List<String> compared = new ArrayList<>();
+        for (String table : tablesOf(run)) {
+            List<Column> columns = comparable(run, table, pipeline);
+            if (!columns.isEmpty()) {
+                preamble.append(AdoptionSql.comparison(run.key(), table, columns, compared.size()));
+                compared.add(table);
+            }
+        }
+        if (compared.isEmpty() && !run.profile().use().declared().contains(index.name())) {
+            goOnWithout("Run '%s' has no table left that this pipeline's can be compared with.".formatted(run.key()));
+        }
+        var target = new ClaimBuilder.Target(index);
+        String table =
+                Declarations.of(request.file(), request.sql()).indexedTables().getOrDefault(index.name(), "");
+        var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), table));
+        builder.adopt(
+                target,
+                Map.of(keys, index.columns()),
+                request,
+                new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), compared));
+    }
+
+    private IndexHistory seenBy(Run run, String name, Pipeline pipeline) {
+        Indexes indexes = builder.admission().visibleRuns().indexes();
+        List<KeyColumn> columns = pipeline.indexes().stream()
+                .filter(index -> index.name().equals(name))
+                .map(UniqueIndex::columns)
+                .findFirst()
+                .orElse(indexes.columnsOf(name));
+        return new IndexHistory(name, columns, indexes.seenBy(run, name), null, List.of());
+    }
+
+    /** The columns that the pipeline and the run both give the table, without numbers and random values. */
+    private List<Column> comparable(Run run, String table, Pipeline pipeline) {
+        SortedMap<String, List<String>> drawn = new KeyOrigins(pipeline.steps()).drawnOutputs();
+        List<Column> own = pipeline.steps().stream()
+                .filter(step -> step.role() == Pipeline.Role.OUTPUT
+                        && step.name().equalsIgnoreCase(table)
+                        && !table.equals(RunProfile.REJECTS_TABLE))
+                .flatMap(step -> step.body().columns().stream()
+                        .filter(column ->
+                                !drawn.getOrDefault(step.name(), List.of()).contains(column.name())))
+                .toList();
+        try {
+            List<Column> old = own.isEmpty()
+                    ? own
+                    : builder.columnsOf(builder.ofTables(run, "FROM " + Sql.identifier(table)), request);
+            return Lists.filter(
+                    own, column -> old.stream().map(Column::name).anyMatch(column.name()::equalsIgnoreCase));
+        } catch (ReckonException e) {
+            goOnWithout(e);
+            return List.of();
+        }
+    }
+
+    private List<String> tablesOf(Run run) {
+        try {
+            return run.hasTables() ? builder.tablesOf(run) : List.of();
+        } catch (ReckonException e) {
+            goOnWithout(e);
+            return List.of();
+        }
+    }
+
+    private List<String> unrecordedVariables(Run run) {
+        Night night = run.profile().night();
+        return Wording.variablesRead(request.sql(), request.variables()).keySet().stream()
+                .filter(name -> night == null || !night.variables().containsKey(name))
+                .toList();
+    }
+
+    private void goOnWithout(ReckonException loss) {
+        if (loss.kind() != ReckonException.Kind.DATA) {
+            throw loss;
+        }
+        goOnWithout(String.valueOf(loss.getMessage()));
+    }
+
+    private void goOnWithout(String proof) {
+        require(unverified, proof + " If you are sure of the SQL, the input and the variables, add --unverified.");
+        warnings.add(proof);
+    }
+
+    private void requireItsVariables(Run run) {
+        Night night = run.profile().night();
+        if (night == null) {
+            warnings.add(
+                    ("The release of run '%s' kept too little to check this input and these variables. They are right"
+                                    + " if repeating that key with them and its old SQL returns its result.")
+                            .formatted(run.key()));
+            return;
+        }
+        SortedMap<String, String> given =
+                new Variables(Wording.variablesRead(request.sql(), request.variables())).hashes();
+        unrecordedVariables(run)
+                .forEach(name ->
+                        warnings.add("Run '%s' has not recorded the variable %s, so its value is taken on trust."
+                                .formatted(run.key(), name)));
+        given.forEach((name, hash) -> require(
+                night.variables().getOrDefault(name, hash).equals(hash),
+                "Run '%s' had another value of the variable %s.".formatted(run.key(), name)));
+        require(
+                night.timeZone().equals(request.timeZone()),
+                "Run '%s' had the --time-zone %s.".formatted(run.key(), night.timeZone()));
+    }
+
+    /** The ledger's digest covers the SQL, the variables and each file's fingerprint, which has only parts of a large file. */
+    private boolean isItsVeryRequest(Run run, List<Source> sources) {
+        return run.digest().equals(RunDigest.of(request, InputRecord.filesOf(sources)))
+                && sources.stream()
+                        .filter(source -> !source.spec().published())
+                        .allMatch(source -> PinnedCopies.largeAndWrittenAfter(source, run.admittedAtMillis())
+                                .isEmpty());
+    }
+
+    private void requireItsInput(Run run, List<Source> sources) {
+        SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
+        if (run.profile().night() == null) {
+            // A ledger that was rebuilt from the warehouse has no figures.
+            String figures = run.result().summary();
+            long files = figures.isEmpty()
+                    ? pinned.size()
+                    : Json.TEXT.readValue(figures, RunStatus.Figures.class).inputFiles();
+            require(
+                    files == pinned.size(),
+                    "Run '%s' read %d file(s), and this input has %d.".formatted(run.key(), files, pinned.size()));
+            return;
+        }
+        InputVersions versions = new InputVersions(
+                builder.services().warehouse().records(),
+                builder.services().planning().inputOf(request, builder.scheduler()));
+        Map<String, Long> read = new TreeMap<>();
+        try {
+            InputVersions.storedRecordOf(versions.records(), run)
+                    .ifPresent(record -> record.files().forEach(file -> read.put(file.path(), file.bytes())));
+        } catch (ReckonException e) {
+            goOnWithout(e);
+            return;
+        }
+        Stream.concat(read.keySet().stream(), pinned.keySet().stream())
+                .filter(path -> !Optional.ofNullable(pinned.get(path))
+                        .map(PinnedFile::bytes)
+                        .equals(Optional.ofNullable(read.get(path))))
+                .findFirst()
+                .or(() -> versions.changedSince(run, pinned))
+                .ifPresent(path -> {
+                    throw mistake("%s is not the input of run '%s': the file %s differs, or is only in one of them."
+                            .formatted(request.input(), run.key(), path));
+                });
+    }
+}

@@ -1,0 +1,26 @@
+package reckon.plan.index;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import reckon.plan.Lists;
+
+/** Writes the {@code index adopt} commands that messages advise, so that a shell can take them. */
+public final class AdoptAdvice {
+    /** Only the client knows its file and how it reaches the cluster. */
+    public static final String COMMAND = "reckon index adopt FILE";
+
+    private AdoptAdvice() {}
+
+    public static String forRuns(List<String> keys) {
+        return COMMAND + keys.stream().map(key -> " --run " + quoted(key)).collect(Collectors.joining());
+    }
+
+    public static String filledIn(String message, String file, List<String> options) {
+        String words = String.join(" ", Lists.map(Lists.join(List.of(file), options), AdoptAdvice::quoted));
+        return message.replace(COMMAND, COMMAND.replace("FILE", words));
+    }
+
+    private static String quoted(String word) {
+        return word.matches("[\\w./:,-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+    }
+}
