@@ -46,12 +46,9 @@ final class FrameStatistics implements FrameFunction {
         inBlock = new long[BLOCK_ROWS * words];
     }
 
-    /**
-     * Far more than it needs. For a partition too large for its own exact states, DuckDB gives other last bits, and no
-     * attempt may find room here for what another gave to that.
-     */
+    /** For the state at the end of each block. */
     static long bytesPerRow(Statistic statistic) {
-        return 2L * States.of(statistic).words();
+        return Math.ceilDiv((long) Long.BYTES * States.of(statistic).words(), BLOCK_ROWS);
     }
 
     @Override

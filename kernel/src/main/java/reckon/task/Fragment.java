@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
@@ -19,24 +18,17 @@ import reckon.plan.Column;
 import reckon.plan.Rel;
 import reckon.plan.Statistic;
 import reckon.plan.Type;
-import reckon.plan.WindowCall;
 import reckon.sql.Sql;
 import reckon.sql.write.SqlWriter;
 
 /** One SQL query for a connected part of a step's operators, and the streams that it reads. */
 final class Fragment {
     private final int taskIndex;
-    private final UnaryOperator<WindowCall> overFrames;
+
     private final List<Input> inputs = new ArrayList<>();
     private final List<BatchStream> readOnce = new ArrayList<>();
 
     Fragment(int taskIndex) {
-        this(taskIndex, Statistic::exactly);
-    }
-
-    /** @param overFrames as for {@link SqlWriter} */
-    Fragment(int taskIndex, UnaryOperator<WindowCall> overFrames) {
-        this.overFrames = overFrames;
         this.taskIndex = taskIndex;
     }
 
@@ -77,7 +69,7 @@ final class Fragment {
         Rel result = wanted.isEmpty() || wanted.equals(root.columns())
                 ? root
                 : new Rel.Project(root, wanted.stream().map(Assignment::keep).toList());
-        return new SqlWriter(served, taskIndex, overFrames).select(result);
+        return new SqlWriter(served, taskIndex, Statistic::exactly).select(result);
     }
 
     /**

@@ -34,7 +34,6 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
     /** Keys whose hashes differ have parted long before. */
     private static final int MOST_SPLITS = 8;
 
-    private static final int TREE_SHARE = 3;
     private static final int HASH_BUCKETS = 1024;
 
     private static final Set<String> HOLD_VALUES =
@@ -58,7 +57,7 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                 !Window.supports(r)
                         && (holdsFrames(r)
                                 || LargeWindow.takesFramesAsGroups(r)
-                                || (!r.keys().isEmpty() && isSplittable(r)));
+                                || !r.keys().isEmpty());
             default -> false;
         };
     }
@@ -66,12 +65,6 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
     /** Whether DuckDB would build trees of states that must be held against its memory. */
     static boolean holdsFrames(Rel rel) {
         return treeBytesPerRow(rel) > 0 || FrameTrees.canEndTheProcess(rel);
-    }
-
-    /** A call whose bits follow the other partitions must meet the same ones in every attempt. */
-    private static boolean isSplittable(Rel rel) {
-        return !(rel instanceof Rel.Window window
-                && window.calls().stream().anyMatch(OrderSensitivity::followsOtherPartitions));
     }
 
     /** What the exact statistics of a window hold beside its rows, apart from the sums. */
@@ -97,7 +90,7 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
     }
 
     BatchStream run(BatchStream rows) {
-        return keys.isEmpty() || !isSplittable(rel) ? alone(task.hold().addAll(rows)) : run(rows, 0);
+        return keys.isEmpty() ? alone(task.hold().addAll(rows)) : run(rows, 0);
     }
 
     private BatchStream run(BatchStream rows, int splits) {
@@ -112,6 +105,9 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         }
         if (held.rows() == 0) {
             return held.take();
+        }
+        if (rel instanceof Rel.Window window && OrderSensitivity.needsPartitionsAlone(window)) {
+            return hasOneKey(held) ? alone(held) : inParts(held.take(), splits);
         }
         return inJava(held).orElseGet(() -> inDuckDb(held, splits));
     }
@@ -196,18 +192,11 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                 "use smaller partitions, or aggregate first");
     }
 
-    /** If exact statistics would not fit, DuckDB's own do the work. Their last bits follow the plan. */
     private BatchStream windowOver(HeldRows rows) {
         if (!isSafe(rows.rows()) && !isSafe(largestPartition(rows))) {
             throw framesDoNotFit();
         }
-        boolean fits =
-                rows.rows() * treeBytesPerRow(rel) * TREE_SHARE <= task.slot().duckBytes();
-        Fragment fragment = new Fragment(
-                task.attempt().task(),
-                call -> fits || OrderSensitivity.onlyRounds(call.call()) || isOfWholePartition(call, rel)
-                        ? Statistic.exactly(call)
-                        : call);
+        Fragment fragment = new Fragment(task.attempt().task());
         String input = fragment.add(layout(), task.whileWanted(rows.read()));
         return fragment.run(
                 task.slot().database(),

@@ -68,17 +68,10 @@ public final class OrderSensitivity {
         return WindowCall.BY_POSITION.contains(call.function()) || (frame.unit() == WindowCall.Unit.ROWS && !whole);
     }
 
-    /** Whether DuckDB rounds or estimates it in a tree over all rows that it is given. */
-    public static boolean followsOtherPartitions(WindowCall call) {
-        return call.call().orderBy().isEmpty() && IN_A_TREE.contains(call.function());
-    }
-
-    /** Whether its last bits can depend on the other rows of its task. Sums are exact however many there are. */
-    public static boolean mayFollowThePlan(WindowCall call) {
-        return followsOtherPartitions(call)
-                || Statistic.of(call.call())
-                        .filter(statistic -> statistic != Statistic.SUM && statistic != Statistic.AVG)
-                        .isPresent();
+    /** Whether DuckDB rounds or estimates a call in a tree over all rows that it is given, so that those must be one whole partition. */
+    public static boolean needsPartitionsAlone(Rel.Window window) {
+        return window.calls().stream()
+                .anyMatch(call -> call.call().orderBy().isEmpty() && IN_A_TREE.contains(call.function()));
     }
 
     /** Whether the call raises on no input. */

@@ -14,6 +14,7 @@ import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import reckon.sql.bind.Checks;
 import reckon.sql.cast.CastApi;
+import reckon.sql.cast.CastsToNanoseconds;
 import reckon.sql.cast.NanosecondCasts;
 import reckon.sql.cast.TimeGuards;
 import reckon.sql.cast.WholeText;
@@ -21,6 +22,7 @@ import reckon.sql.cast.WrittenCasts;
 import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.dialect.ReleasedFunctions;
 import reckon.sql.dialect.ReleasedNumbers;
+import reckon.sql.dialect.ShiftedNanoseconds;
 import reckon.sql.lower.LongLists;
 import reckon.sql.script.Limits;
 import reckon.sql.write.SqlWriter;
@@ -155,7 +157,9 @@ public final class Databases {
     /** @param connection of DuckDB's C API, to a database that has just been opened */
     public static void replaceBuiltIns(long connection) {
         NanosecondCasts.register(connection);
+        CastsToNanoseconds.register(connection);
         ReleasedNumbers.register(connection);
+        ShiftedNanoseconds.register(connection);
     }
 
     public static void execute(Connection connection, String sql) throws SQLException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -39,18 +38,19 @@ class WindowsAndGroupsTest {
         engine.close();
     }
 
-    @Test
-    void aPlanChangesOnlyTheLastBitsOfAFramesEntropy() {
-        String sql = "CREATE TABLE r AS SELECT id, entropy(day)"
-                + " OVER (PARTITION BY id % 11 ORDER BY id ROWS 99 PRECEDING) AS v FROM 't/*.parquet'";
-        InProcess.Run whole = engine.run(sql, InProcess.OPTIONS);
-        InProcess.Run spread = engine.run(sql, InProcess.OPTIONS.withRowsPerTask(200));
-        assertThat(rowsThatAgree(whole, spread, "v")).isEqualTo(5000);
+    @ParameterizedTest
+    @ValueSource(strings = {"PARTITION BY id % 11", "PARTITION BY least(id, 20)", ""})
+    void noPlanChangesAFramesEntropyOrEstimate(String partitions) {
+        String sql =
+                "CREATE TABLE r AS SELECT id, entropy(day) OVER w AS e, approx_top_k(day, 2) OVER w AS t, approx_quantile(x, 0.3) OVER w AS q"
+                        + " FROM 't/*.parquet' WHERE id < 600 WINDOW w AS (" + partitions + " ORDER BY id ROWS 99 PRECEDING)";
+        engine.assertSameRows(
+                engine.run(sql, InProcess.OPTIONS), engine.run(sql, InProcess.OPTIONS.withRowsPerTask(50)));
     }
 
     /** In one task, the exact states of five such calls would take over a third of DuckDB's memory. */
     @Test
-    void aPlanChangesOnlyTheLastBitsOfAStatisticOverALargePartition() {
+    void noPlanChangesAStatisticOverALargePartition() {
         String calls = IntStream.range(1, 6)
                 .mapToObj(i -> "corr(sqrt(id), score + %1$d) OVER w AS c%1$d".formatted(i))
                 .collect(Collectors.joining(", "));
@@ -58,18 +58,7 @@ class WindowsAndGroupsTest {
                 + " FROM 'wide/*.parquet' WINDOW w AS (ORDER BY id ROWS 3 PRECEDING)";
         InProcess.Run whole = engine.run(sql, InProcess.OPTIONS.asNaive().withRowsPerTask(1_000_000));
         InProcess.Run spread = engine.run(sql, InProcess.OPTIONS.withRowsPerTask(50_000));
-        assertThat(List.of("c1", "c2", "c3", "c4", "c5"))
-                .allSatisfy(column ->
-                        assertThat(rowsThatAgree(whole, spread, column)).isEqualTo(200_000));
-    }
-
-    /** To eight decimals. */
-    private static int rowsThatAgree(InProcess.Run one, InProcess.Run other, String column) {
-        String query = """
-                SELECT count(*) FROM '%s/r/*.parquet' a JOIN '%s/r/*.parquet' b USING (id)
-                WHERE a.%3$s IS NOT DISTINCT FROM b.%3$s OR abs(a.%3$s - b.%3$s) < 1e-8""";
-        return Integer.parseInt(RunningCluster.rows(query.formatted(one.output(), other.output(), column))
-                .getFirst());
+        engine.assertSameRows(whole, spread);
     }
 
     /** The list has 54 MB, which is more than the slot has. */

@@ -185,7 +185,7 @@ class ReviserTest {
     }
 
     @Test
-    void aPlanStaysIfItsLastBitsCouldChangeOrItIsToldTo() {
+    void aPlanStaysOnlyIfItIsToldTo() {
         String frames =
                 "CREATE TABLE t AS SELECT %s(ref::DOUBLE) OVER (ORDER BY id ROWS 5 PRECEDING) AS v FROM events;";
 
@@ -194,7 +194,7 @@ class ReviserTest {
         assertThat(plan(frames.formatted("stddev"), InProcess.OPTIONS)
                         .revisable()
                         .mayChange())
-                .isFalse();
+                .isTrue();
         assertThat(plan(frames.formatted("sum"), InProcess.OPTIONS.switchOff(Rule.REVISE_PLANS))
                         .revisable()
                         .mayChange())

@@ -142,6 +142,7 @@ class AsReleasedTest {
             SELECT middle(x) FROM v                                  | -0.35
             SELECT twice(x), middle(x::DOUBLE) < 0 FROM v            | -0.70,true
             SELECT m FROM middles()                                  | -0.35
+            SELECT DISTINCT middle(x) OVER (), twice(x + 0, 1), middle(x) FILTER (i < 5) OVER w FROM v WHERE i < 2 WINDOW w AS () QUALIFY i = 1 | -0.35,9.24,-0.35
             SELECT joined([1, i], 'a') FROM v WHERE i = 1            | [1, 1]-a
             SELECT DISTINCT median(x) OVER (), middle(i) OVER () FROM v | -0.35,0.5
             """)

@@ -85,6 +85,23 @@ class ChecksTest {
             SELECT error('no') FROM t WHERE i < 0 UNION ALL SELECT 'three' FROM t WHERE i = 3 => found 1 row
             FROM t WHERE if(i < 0, error('no'), i) = 3 LIMIT 100 PERCENT => found 1 row
             SELECT i, if(i = 3, error('row 3'), i) FROM t WHERE i > 1 => row 3
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL FROM r WHERE n < 1) SELECT if(i < n - 1, error('no'), i) FROM t, r ORDER BY i => select nothing but that call
+            CREATE VIEW s AS SELECT sum(i) AS a FROM t WHERE i > 0; SELECT a, if(a = b, b, error('no')) FROM s, (SELECT sum(i) AS b FROM t) => select nothing but that call
+            SELECT i, if(i > (SELECT max(i) FROM t WHERE i > 3), error('no'), i) FROM t => select nothing but that call
+            FROM t WHERE if(i < 0, error('negative'), true) LIMIT 50 PERCENT => select nothing but that call
+            SELECT upper(if('2027' > '2', 'fine', error('no day'))), i FROM t => select nothing but that call
+            SELECT sum(if(i < 0, error('negative'), i)) OVER (), unnest([if(false, error('no'), 1)]) FROM t => select nothing but that call
+            FROM t a LEFT JOIN t b ON a.i = if(b.i < 0, error('negative'), b.i) => select nothing but that call
+            FROM t WHERE CASE WHEN i < 0 THEN error('negative') ELSE true END => select nothing but that call
+            SELECT max(x) FROM (SELECT if(i < 0, error('negative'), i) AS x FROM t UNION ALL SELECT 1) => select nothing but that call
+            WITH c AS (SELECT i, if(i < 0, error('negative'), i) AS x FROM t) SELECT a.x FROM c a LEFT JOIN c USING (i) => select nothing but that call
+            SELECT list_transform([i], x -> if(x < 0, error('negative'), x)) FROM t => select nothing but that call
+            SELECT if(i < 0, error('negative'), i) FROM t LIMIT 50 PERCENT => select nothing but that call
+            CREATE MACRO amount(x) AS coalesce(x, error('none')); SELECT i, amount(i) FROM t => found 30 rows
+            CREATE TEMP TABLE u AS FROM t ORDER BY if(i = 3, error('row 3'), i) => row 3
+            CREATE TABLE u AS FROM t ORDER BY if(i = 3, error('row 3'), i) => row 3
+            CREATE MACRO error(message) AS NULL; FROM t WHERE i = 3 => found 1 row
+            CREATE MACRO count_star() AS 0; CREATE MACRO concat(a, b) AS a; CREATE MACRO min(a, b) AS a; FROM t WHERE min(i, 0) = 3 => found 1 row
             """)
     void fails(String check, String message, @TempDir Path out) {
         assertThatThrownBy(() -> engine.run(START + check, InProcess.OPTIONS.withRowsPerTask(5)))
@@ -131,26 +148,15 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "FROM t WHERE i < 0",
+                "CREATE MACRO plus(a, b) AS a + coalesce(b, error('none')); CREATE TABLE u AS SELECT plus(NULL, i) AS n FROM t",
                 "SELECT CASE WHEN i < 0 THEN error('no') WHEN i < 9 THEN 1 ELSE 1.0 END FROM t WHERE i > 3",
-                "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL FROM r WHERE n < 1) SELECT if(i < n - 1, error('no'), i) FROM t, r ORDER BY i",
                 "FROM t WHERE coalesce(i, error('none')) < 0",
                 "WITH c AS (SELECT if(i < 0, error('no'), true) FROM t WHERE i > 3) FROM c",
                 "CREATE VIEW v AS FROM t WHERE i > 3; SELECT if(i > 0, 'ok', error('no')), 'rule 7' FROM v",
                 "SELECT count(CASE WHEN i < 0 THEN error('no') WHEN i > 99 THEN error('no') END) FROM t WHERE i > 3",
                 "SELECT if(i < 0, error('no'), 1) FROM t WHERE i > 3 UNION ALL SELECT if(i < 0, error('no'), 2) FROM t",
-                "CREATE VIEW s AS SELECT sum(i) AS a FROM t WHERE i > 0; SELECT a, if(a = b, b, error('no')) FROM s, (SELECT sum(i) AS b FROM t)",
-                "SELECT i, if(i > (SELECT max(i) FROM t WHERE i > 3), error('no'), i) FROM t",
-                "FROM t WHERE if(i < 0, error('negative'), true) LIMIT 50 PERCENT",
                 "SELECT CASE WHEN getvariable('day') = '' THEN error('no day') END",
-                "SELECT upper(if(getvariable('day') > '2', 'fine', error('no day'))), i FROM t",
-                "SELECT sum(if(i < 0, error('negative'), i)) OVER (), unnest([if(false, error('no'), 1)]) FROM t",
-                "FROM t a LEFT JOIN t b ON a.i = if(b.i < 0, error('negative'), b.i)",
                 "SELECT error('negative ') || i FROM t WHERE i < 0",
-                "FROM t WHERE CASE WHEN i < 0 THEN error('negative') ELSE true END",
-                "SELECT max(x) FROM (SELECT if(i < 0, error('negative'), i) AS x FROM t UNION ALL SELECT 1)",
-                "WITH c AS (SELECT i, if(i < 0, error('negative'), i) AS x FROM t) SELECT a.x FROM c a LEFT JOIN c USING (i)",
-                "SELECT list_transform([i], x -> if(x < 0, error('negative'), x)) FROM t",
-                "SELECT if(i < 0, error('negative'), i) FROM t LIMIT 50 PERCENT",
                 "SELECT CASE WHEN i < 0 THEN error('negative') END FROM t",
                 "CREATE MACRO fail() AS error('no'); CREATE MACRO expect(x) AS if(x, 1, fail()); SELECT expect(i >= 0) FROM t",
                 "CREATE TEMP TABLE u AS SELECT if(i < 0, error('no'), i) FROM t"
@@ -163,6 +169,12 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE u AS SELECT coalesce(error, error('none for ') || i) FROM t",
+                "CREATE MACRO rate(x) AS if(x < 3, '3', error('none for ') || x); CREATE TABLE u AS SELECT rate(i) FROM t",
+                "CREATE MACRO fail(why) AS error(why); CREATE TABLE u AS SELECT coalesce(error, fail('none for ') || i) FROM t",
+                "CREATE MACRO fail(x) AS error('none for ') || x; CREATE MACRO known(x, y) AS coalesce(x, fail(y)); CREATE TABLE u AS SELECT known(error, i) FROM t",
+                "CREATE MACRO labelled(a, b) AS a || b; CREATE TABLE u AS SELECT coalesce(error, labelled(error('none'), i)) FROM t",
+                "CREATE MACRO rates() AS TABLE SELECT coalesce(error, error('none for ') || i) FROM t; CREATE TABLE u AS FROM rates()",
+                "FROM t WHERE coalesce(error, error('none for ') || i) = 'late'",
                 "SELECT if(i < 0, error('negative'), i), if(i = 3, 1 + error('three'), i) FROM t"
             })
     void anErrorThatDuckDbDropsIsRefused(String statement) {

@@ -57,6 +57,7 @@ class MendsTest {
         engine.write("scans", 1, """
                 FROM (VALUES (1, '01.07.2027 12:00 +0530'), (2, '01.07.2027 22:00'), (3, '01.12.2027 12:00 -0100'),
                 (4, '01.12.2027 22:00'), (5, 'never')) v(id, seen)""");
+        engine.write("days", 1, "SELECT make_date(2027, 3, i) AS d FROM range(28, 31) r(i)");
         engine.write("trips", 2, "SELECT i AS id, i % 3 AS line, 10 * i AS km FROM range(6) r(i)");
         engine.write(
                 "fares", 2, "SELECT i AS fare, 1 + i % 40 AS line, 25 * (i // 80) AS from_km FROM range(120) r(i)");
@@ -92,6 +93,13 @@ class MendsTest {
             SELECT greatest(*COLUMNS(['stay', 'cap'])), least(DATE '2027-05-01' + id, '2027-05-03'), least('b', id::VARCHAR), least(NULL, NULL) FROM stays WHERE id = 1 | 60:00:00,2027-05-02,1,null
             SELECT count(*) FROM range(TIMESTAMP '2027-01-01', TIMESTAMP '2027-01-07', least(INTERVAL 2 DAY, INTERVAL 72 HOUR)) | 3
             SELECT least(id, 2), (SELECT count(*) FROM range(greatest(1, 3))), count(*) FROM sales GROUP BY least(id, 2) LIMIT least(5, 9) | 1,3,1; 2,3,3
+            SELECT DISTINCT ON (id) least(stay, cap) FROM stays WHERE id = 1 | 2 days 01:00:00
+            SELECT day(t::TIMESTAMP_MS), day(t::TIMESTAMP_S), day(t::VARCHAR::TIMESTAMP_NS::TIMESTAMP_MS), day(t::TIMESTAMPTZ) FROM ends WHERE id = 1 | 29,29,29,29
+            SELECT day(d), date_trunc('hour', d) > DATE '2027-03-29', date_trunc('hour', d) = DATE '2027-03-29' FROM 'days/*.parquet' WHERE date_trunc('minute', d) <= DATE '2027-03-29' | 28,false,false; 29,false,true
+            SELECT id AS a, id AS b, count(*) FROM sales WHERE id = 1 GROUP BY ROLLUP (a, b) | 1,1,1; 1,null,1; null,null,1
+            SELECT day(t + INTERVAL 1 DAY), t - INTERVAL 1 MONTH < DATE '9999-12-31', typeof(INTERVAL 1 HOUR + t) FROM ends WHERE id = 1 | 1,true,TIMESTAMP
+            SELECT avg(d + 365 * 400 + 97), epoch_ms(min(d)::TIMESTAMP_MS), fmod(count(*), 0.001) FROM 'days/*.parquet' | 2427-03-29 00:00:00,1806192000000,0.0
+            SELECT TRY_CAST(id::VARCHAR AS INTERVAL), TRY_CAST(concat(id, ' days') AS INTERVAL) FROM sales WHERE id = 1 | null,1 day
             SELECT min(span, 2)[2], max(span, 2)[2] FROM spans | 2 days 01:00:00,800:00:00
             SELECT DISTINCT (max(span, 3) OVER ())[3] FROM spans | 60:00:00
             SELECT list_sort(list(span))[2], median(span), max(span), arg_max(span, span, 2)[2] FROM spans | 2 days 01:00:00,60:00:00,40 days,800:00:00

@@ -2,10 +2,8 @@ package reckon.planner.revise;
 
 import java.util.List;
 import reckon.plan.Lists;
-import reckon.plan.OrderSensitivity;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
-import reckon.plan.Rel;
 import reckon.plan.revise.Revision;
 import reckon.planner.Counts;
 import reckon.planner.PlanOptions;
@@ -37,19 +35,11 @@ public record Revisable(
             var basis = new Basis(pipeline, Answers.none(), sample.error(), premises, premises);
             Planned planned =
                     Planner.plan(pipeline, basis.answers().asking(sample, Counts.NONE, basis.error()), options);
-            boolean isFixed = !options.enabled(Rule.REVISE_PLANS) || roundsByItsPlan(pipeline);
+            boolean isFixed = !options.enabled(Rule.REVISE_PLANS);
             int checks = ChecksAlone.findingsOf(pipeline).size();
             byte[] packed = isFixed && checks == 0 ? new byte[0] : basis.pack();
             return new Plan(planned, new Revisable(packed, isFixed, checks, options.cluster(), List.of()));
         });
-    }
-
-    /** When a revision comes is a matter of timing, which must not reach even the last bits of a result. */
-    private static boolean roundsByItsPlan(Pipeline pipeline) {
-        return pipeline.steps().stream()
-                .flatMap(step -> step.body().operators())
-                .anyMatch(operator -> operator instanceof Rel.Window window
-                        && window.calls().stream().anyMatch(OrderSensitivity::mayFollowThePlan));
     }
 
     public boolean mayChange() {

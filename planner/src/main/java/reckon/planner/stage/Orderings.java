@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.OrderSensitivity;
 import reckon.plan.Rel;
 import reckon.plan.TopRanks;
 import reckon.plan.Type;
@@ -100,6 +101,7 @@ final class Orderings {
         }
         // Guests cost a sample and perhaps a sort, so without a hot key it is cheaper to hash.
         Optional<List<Reach>> reaches = Reach.of(window)
+                .filter(_ -> !OrderSensitivity.needsPartitionsAlone(window))
                 .filter(_ -> !stays && !small && !context.hasBarriers() && isLopsided(window, partitions));
         if (reaches.isPresent()) {
             Rows result = new SlidingWindow(context, window, partitions).place(input, reaches.get());

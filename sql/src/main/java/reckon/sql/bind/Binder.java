@@ -21,6 +21,7 @@ import reckon.sql.SideSessions;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
 
 /** Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. */
@@ -86,7 +87,7 @@ public final class Binder {
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
         try {
-            List<Definition> written = script.get();
+            List<Definition> written = HidingMacros.renamed(script.get());
             List<Definition> definitions = ClaimedKeys.expand(written, settings.histories());
             Map<SourceSpec, Source> known = new HashMap<>();
             Attempt attempt = new Attempt(

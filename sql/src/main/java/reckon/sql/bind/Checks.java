@@ -10,6 +10,7 @@ import reckon.sql.Sql;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.Lexer;
+import tools.jackson.databind.JsonNode;
 
 /** Sees to it that no check passes in silence or hides another, on the engine and in the reference run alike. */
 public final class Checks {
@@ -23,8 +24,13 @@ public final class Checks {
 
     private final List<Definition> reports = new ArrayList<>();
 
+    /** Whether the rows of a check are findings, which fail the run. They are, unless they hold only {@link Verdicts}. */
+    public static boolean failsOnRows(JsonNode plan) {
+        return !ErrorCalls.anyIn(plan) || !Verdicts.areAllOf(plan);
+    }
+
     /**
-     * For a check whose rows are {@link Findings}: a temporary table with one sentence about them, if there are any.
+     * For a check that {@link #failsOnRows}: a temporary table with one sentence about them, if there are any.
      *
      * @param callsError whether its author may have meant it to fail only there
      */

@@ -20,6 +20,7 @@ import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.StrictCasts;
 import reckon.sql.cast.WrittenCasts;
 import reckon.sql.dialect.Clock;
+import reckon.sql.dialect.PlannedOnly;
 import reckon.sql.dialect.WindowDraws;
 import reckon.sql.lower.AsOfJoin;
 import reckon.sql.lower.ExprReader;
@@ -46,6 +47,9 @@ record OpaqueStatement(
     Relation wrap(Definition definition, List<Fragment.Edit> sources, JsonNode plan, String construct) {
         List<JsonNode> nodes = Nodes.all(plan);
         checkPlan(nodes, construct);
+        PlannedOnly.formIn(plan, context).ifPresent(form -> {
+            throw cannotShare(construct, form);
+        });
 
         List<String> names = new ArrayList<>();
         List<Rel> inputs = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import reckon.plan.SourceSpec;
 import reckon.sql.Refusal;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Lexer;
 import reckon.sql.script.Script;
 import reckon.sql.script.Token;
@@ -50,7 +51,7 @@ public final class RejectTable {
                 + ". The first is in ', arg_min(concat(file, ': line ', line, ': ', cause), (file, line)), '.'))"
                 + " FROM reject_errors HAVING count(*) > " + maxRows;
         int end = file.at(last).end();
-        return sql.substring(0, end) + "; " + table + "; " + check + sql.substring(end);
+        return sql.substring(0, end) + "; " + table + "; " + HidingMacros.beyondReach(check) + sql.substring(end);
     }
 
     /** If not, it is for the binder to say why. */

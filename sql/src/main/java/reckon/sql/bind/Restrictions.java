@@ -71,7 +71,7 @@ public final class Restrictions {
         Token before = text.at(name - 1);
         Token body = text.at(after + 1);
         return before.is("as")
-                || before.is(")")
+                || (before.is(")") && !endsDistinctOn(text, name - 1))
                 || before.kind() == Token.Kind.STRING
                 || before.is("with")
                 || (before.is("recursive") && text.at(name - 2).is("with"))
@@ -79,6 +79,12 @@ public final class Restrictions {
                 || (body.is("materialized")
                         && text.at(after + 2).is("(")
                         && Stream.of("select", "from", "with").anyMatch(text.at(after + 3)::is));
+    }
+
+    private static boolean endsDistinctOn(Fragment text, int close) {
+        return IntStream.range(0, close)
+                .anyMatch(
+                        at -> text.at(at).is("distinct") && text.at(at + 1).is("on") && text.closing(at + 2) == close);
     }
 
     /** The variables under each spelling that the statements use, since DuckDB ignores the case only of ASCII letters. */

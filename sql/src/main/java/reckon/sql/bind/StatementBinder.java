@@ -57,7 +57,7 @@ final class StatementBinder {
     private final HiddenCasts casts;
     private final ComparedTexts compared;
     private final WrittenOut writtenOut;
-    private final Findings findings;
+    private final boolean mentionsError;
     private final Checks checks = new Checks();
     private final List<UniqueIndex> indexes = new ArrayList<>();
     private final Mends mends;
@@ -84,7 +84,7 @@ final class StatementBinder {
         this.casts = new HiddenCasts(session);
         this.compared = new ComparedTexts(session, context);
         this.writtenOut = new WrittenOut(session);
-        this.findings = new Findings(plain);
+        this.mentionsError = Definition.mentionedIn(definitions).contains("error");
         OpaqueStatement opaque = new OpaqueStatement(context, tables, names, compared, session, plain, settings);
         this.accepted = new StatementSteps(context, tables, names, compared, session, opaque, rebinding);
         this.mends = new Mends(session, this::plan, macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
@@ -120,16 +120,17 @@ final class StatementBinder {
         List<Fragment.Edit> sources = sources(definition);
         String query = body.text(sources);
         JsonNode plan = plan(definition, query);
-        boolean countsRows = definition.kind() == Definition.Kind.CHECK && findings.areRowsOf(plan);
-        if (!countsRows || ErrorCalls.anyNeededBy(plan, plain)) {
-            ErrorCalls.refuseDropped(plan, TimeGuards.withWholeUnits(definition.select(query)), plain);
+        boolean countsRows = definition.kind() == Definition.Kind.CHECK && Checks.failsOnRows(plan);
+        if (mentionsError) {
+            JsonNode tree = plain.syntaxTree(TimeGuards.withWholeUnits(definition.select(query)), 0);
+            ErrorCalls.refuseDropped(plan, tree, compared.macros(), countsRows);
         }
         if (countsRows) {
             Definition report = checks.report(definition, ErrorCalls.anyIn(plan));
             names.expect(report);
             bindQuery(report, sources(report));
         } else {
-            findings.note(definition, plan);
+
             bindQuery(definition, sources, plan);
         }
     }

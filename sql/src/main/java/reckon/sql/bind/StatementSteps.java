@@ -75,7 +75,8 @@ final class StatementSteps {
     }
 
     /**
-     * DuckDB computes all of a stored table, and we only what others need of one that is not published. So if it can reach
+     * DuckDB computes all of a stored table, and we only what others need of one that is not published, and no
+     * sort key of any. So if it can reach
      * an {@code error}, a check reads all of it.
      */
     private void reachErrors(Definition definition, JsonNode plan, Steps.Shared result) {
@@ -85,9 +86,11 @@ final class StatementSteps {
                                 raisingViews.contains(PlanReader.table(node).toLowerCase(Locale.ROOT)));
         if (raises && definition.kind() == Definition.Kind.VIEW) {
             raisingViews.add(definition.key());
-        } else if (raises && names.role(definition) == Role.VIEW) {
+        } else if (raises
+                && definition.kind() != Definition.Kind.CHECK
+                && (names.role(definition) == Role.VIEW || hasOwnSortKeys(result.body()))) {
             Relation all = steps.read(result);
-            Rel columns = Rel.Project.keep(all.rel(), all.slots());
+            Rel columns = Rel.Project.keep(all.rel(), List.copyOf(all.needed()));
             String name = steps.claim("check at line " + definition.line());
             steps.add(List.of(new Step(name, Role.CHECK, columns, definition.line())));
         }
@@ -135,10 +138,10 @@ final class StatementSteps {
     private Steps.Shared add(Definition definition, JsonNode plan, Relation rows, boolean verify) {
         String name = names.step(definition);
         Role role = names.role(definition);
-        Relation named = named(names.mayBeRead(definition) ? rows : rows.unordered(), Nodes.list(plan, "expressions"));
+        boolean keepsOrder = names.mayBeRead(definition) || (role != Role.CHECK && ErrorCalls.anyIn(plan));
+        Relation named = named(keepsOrder ? rows : rows.unordered(), Nodes.list(plan, "expressions"));
         // A table has exactly its columns, so an order on others needs a step before it.
-        boolean hidesOrder =
-                role != Role.VIEW && named.needed().size() > named.slots().size();
+        boolean hidesOrder = role != Role.VIEW && hasOwnSortKeys(named);
         Steps.Shared shared = new Steps.Shared(hidesOrder ? steps.claim(name + ".ordered") : name, named);
         List<Step> added = new ArrayList<>(
                 steps.assemble(new Step(shared.step(), hidesOrder ? Role.VIEW : role, named.rel(), definition.line())));
@@ -153,6 +156,10 @@ final class StatementSteps {
         }
         steps.add(added);
         return shared;
+    }
+
+    private static boolean hasOwnSortKeys(Relation rows) {
+        return rows.needed().size() > rows.slots().size();
     }
 
     private void verify(Rel body) {

@@ -18,6 +18,7 @@ import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.sql.Refusal;
+import reckon.sql.lower.ExactDomains;
 import reckon.sql.lower.MarkJoins;
 import reckon.sql.lower.Relation;
 import reckon.sql.script.Limits;
@@ -32,6 +33,7 @@ public final class Steps {
     private final List<Step> parts = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
     private final Map<List<Expr>, Column> drawn = new HashMap<>();
+    private final ExactDomains domains;
     private int numberings;
 
     /** Rows that can be read any number of times. */
@@ -39,6 +41,7 @@ public final class Steps {
 
     Steps(ColumnFactory columns) {
         this.columns = columns;
+        this.domains = new ExactDomains(columns);
     }
 
     List<Step> all() {
@@ -52,6 +55,10 @@ public final class Steps {
             name = wish + " " + attempt;
         }
         return name;
+    }
+
+    public ExactDomains domains() {
+        return domains;
     }
 
     public int nextNumbering() {
@@ -101,7 +108,7 @@ public final class Steps {
         Map<String, Rel> inlined = new HashMap<>();
         List<Step> steps = new ArrayList<>();
         for (Step part : parts) {
-            Rel body = inline(part.body(), inlined);
+            Rel body = inline(domains.apply(part.body()), inlined);
             int reads = readers.getOrDefault(part.name(), 0);
             if (reads == 1 && body.depth() < DEEPEST_INLINED) {
                 inlined.put(part.name(), body);
@@ -109,7 +116,7 @@ public final class Steps {
                 steps.add(new Step(part.name(), Role.VIEW, body, statement.line()));
             }
         }
-        steps.add(statement.withBody(inline(statement.body(), inlined)));
+        steps.add(statement.withBody(inline(domains.apply(statement.body()), inlined)));
         parts.clear();
         if (steps.stream().anyMatch(step -> step.body().depth() > Limits.OPERATOR_DEPTH)) {
             throw new Refusal("the statement nests more than " + Limits.OPERATOR_DEPTH

@@ -25,10 +25,6 @@ final class Verdicts {
 
     private Verdicts() {}
 
-    static boolean isOne(JsonNode formula) {
-        return areVerdicts(List.of(of(formula, List.of())));
-    }
-
     /** Whether each branch of the query selects a verdict, and nothing else but constants. */
     static boolean areAllOf(JsonNode plan) {
         return branches(plan, new HashMap<>()).stream().allMatch(Verdicts::areVerdicts);

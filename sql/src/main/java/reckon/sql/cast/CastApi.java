@@ -123,6 +123,18 @@ public enum CastApi {
         }
     }
 
+    /** Gives the output the input's NULLs, and returns the input's mask, which may be 0. */
+    static long copyValidity(long rows, long input, long output) {
+        long validity = VECTOR_GET_VALIDITY.call(input);
+        if (validity != 0) {
+            VECTOR_ENSURE_VALIDITY_WRITABLE.call(output);
+            long bytes = Math.ceilDiv(rows, Long.SIZE) * Long.BYTES;
+            MemorySegment.copy(
+                    NativeCalls.MEMORY, validity, NativeCalls.MEMORY, VECTOR_GET_VALIDITY.call(output), bytes);
+        }
+        return validity;
+    }
+
     /** This makes the row NULL, and only a callback that returns false makes it an error. */
     static void failRow(long call, String message, long row, long output) {
         try (Arena arena = Arena.ofConfined()) {

@@ -18,6 +18,7 @@ import reckon.sql.Types;
 import reckon.sql.bind.Context;
 import reckon.sql.lower.Untranslatable;
 import reckon.sql.script.Definition;
+import reckon.sql.script.MacroCalls;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -55,6 +56,10 @@ public final class ComparedTexts {
     public List<JsonNode> treesFor(String query) {
         JsonNode tree = session.syntaxTree(query, 0);
         return Lists.join(List.of(tree), explicit.calls().bodiesFor(tree));
+    }
+
+    public MacroCalls macros() {
+        return explicit.calls();
     }
 
     /** Marks those casts in the query's plan, and refuses the ones that DuckDB may have computed already. */

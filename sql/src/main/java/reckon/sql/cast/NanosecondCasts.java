@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static reckon.sql.NativeCalls.MEMORY;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 import reckon.plan.Lists;
@@ -17,6 +16,7 @@ public enum NanosecondCasts {
     /** The only one that DuckDB applies unasked, at this cost among a function's overloads. */
     TIMESTAMP("TIMESTAMP_NS", "TIMESTAMP", 1_000, 120),
     MILLISECONDS("TIMESTAMP_NS", "TIMESTAMP_MS", 1_000_000, CastApi.EXPLICIT),
+    SECONDS("TIMESTAMP_NS", "TIMESTAMP_S", 1_000_000_000, CastApi.EXPLICIT),
     DATE("TIMESTAMP_NS", "DATE", 86_400_000_000_000L, CastApi.EXPLICIT),
     TIME_OF_DAY("TIMESTAMP_NS", "TIME", 1_000, CastApi.EXPLICIT),
     TIME("TIME_NS", "TIME", 1_000, CastApi.EXPLICIT),
@@ -53,12 +53,7 @@ public enum NanosecondCasts {
     private boolean castRows(long call, long rows, long input, long output) {
         long nanos = CastApi.VECTOR_GET_DATA.call(input);
         long values = CastApi.VECTOR_GET_DATA.call(output);
-        long validity = CastApi.VECTOR_GET_VALIDITY.call(input);
-        if (validity != 0) {
-            CastApi.VECTOR_ENSURE_VALIDITY_WRITABLE.call(output);
-            long bytes = Math.ceilDiv(rows, Long.SIZE) * Long.BYTES;
-            MemorySegment.copy(MEMORY, validity, MEMORY, CastApi.VECTOR_GET_VALIDITY.call(output), bytes);
-        }
+        long validity = CastApi.copyValidity(rows, input, output);
         boolean allFit = true;
         for (long row = 0; row < rows; row++) {
             long value = MEMORY.get(JAVA_LONG, nanos + row * Long.BYTES);

@@ -22,7 +22,8 @@ public enum WholeText {
                     + ".*\\d\\s*(Z|UTC|GMT|[CEMW]ET|UCT|[HJ]ST|[CE]AT|PRC|RO[CK]|GB|NZ|Cuba|Iran|(GB-)?Eire|Zulu|W-SU|NZ-CHAT)"
                     + "|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?",
             "####-*#"),
-    INTERVAL("[^:]*({time})?", "??:??:##");
+    /** DuckDB 2.0 takes a number without a unit for seconds. */
+    INTERVAL("[^:]*([a-z]|{time})", "??:??:##");
 
     /** For SQL that runs as the user wrote it, where the operand can be of any type. Every database has it. */
     public static final String MACRO = """
@@ -83,7 +84,7 @@ public enum WholeText {
     String complaint() {
         return COMPLAINT + name() + "; use "
                 + (this == INTERVAL
-                        ? ""
+                        ? "a unit or "
                         : this == TIMESTAMPTZ ? "a zone such as Europe/London or " : "strptime, TIMESTAMPTZ or ")
                 + "a part of it) ";
     }

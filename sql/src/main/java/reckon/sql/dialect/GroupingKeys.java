@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.bind.Restrictions;
 import reckon.sql.script.Fragment;
@@ -26,6 +27,39 @@ record GroupingKeys() implements Mend {
     @Override
     public boolean isFaulty(JsonNode node) {
         return node.path("grouping_sets").size() > 1 && repeats(Nodes.list(node, "groups"));
+    }
+
+    @Override
+    public boolean isAmong(List<JsonNode> nodes) {
+        for (JsonNode aggregate : Lists.filter(nodes, this::isFaulty)) {
+            for (int key = 1; key < aggregate.path("groups").size(); key++) {
+                for (int other = 0; other < key; other++) {
+                    if (areOne(nodes, aggregate, other, key)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Equal keys are two if each is a selected column of its own, as with two aliases of one column. */
+    private static boolean areOne(List<JsonNode> nodes, JsonNode aggregate, int key, int other) {
+        List<JsonNode> keys = Nodes.list(aggregate, "groups");
+        return repeats(List.of(keys.get(key), keys.get(other)))
+                && nodes.stream().noneMatch(node -> selects(node, aggregate, key) && selects(node, aggregate, other));
+    }
+
+    private static boolean selects(JsonNode node, JsonNode aggregate, int key) {
+        JsonNode input = Nodes.child(node, 0);
+        while (Nodes.type(input).matches("LOGICAL_(FILTER|WINDOW|UNNEST|CROSS_PRODUCT|.*_JOIN)")) {
+            input = Nodes.child(input, 0);
+        }
+        return Nodes.type(node).equals("LOGICAL_PROJECTION")
+                && input.equals(aggregate)
+                && Nodes.list(node, "expressions").stream()
+                        .anyMatch(column -> Nodes.type(column).equals("BOUND_REF")
+                                && column.path("index").asInt(0) == key);
     }
 
     private static boolean repeats(List<JsonNode> keys) {
@@ -99,12 +133,13 @@ record GroupingKeys() implements Mend {
     /** Both must be in one plan, since a plan numbers the columns in the order in which they are named. */
     private static boolean areOne(Mends.Query query, int by, String key, String other) {
         String keys = "BY '%1$s'::BLOB, %2$s, '%1$s 2'::BLOB, %3$s, '%1$s 3'::BLOB, ".formatted(MARK, key, other);
-        return query.planWith(query.statement().body().text(List.of(new Fragment.Edit(by, by, keys)))).stream()
-                .flatMap(plan -> Nodes.all(plan).stream())
-                .map(node -> node.path("groups"))
-                .filter(groups ->
-                        Nodes.text(groups.at("/0/children/0/value"), "value").equals(MARK))
-                .anyMatch(groups -> repeats(List.of(groups.path(1), groups.path(3))));
+        List<JsonNode> nodes = query.planWith(query.statement().body().text(List.of(new Fragment.Edit(by, by, keys))))
+                .map(Nodes::all)
+                .orElse(List.of());
+        return nodes.stream()
+                .filter(node -> Nodes.text(node.at("/groups/0/children/0/value"), "value")
+                        .equals(MARK))
+                .anyMatch(aggregate -> areOne(nodes, aggregate, 1, 3));
     }
 
     @Override

@@ -61,7 +61,7 @@ record IntervalOrder(Session session, Predicate<String> isMacro) implements Mend
                             .anyMatch(name ->
                                     QUANTILES.contains(Nodes.text(name, "value").toLowerCase(Locale.ROOT)));
         }
-        return (SCALARS.contains(function) && depthOfInterval(node, 0) >= 0)
+        return ((SCALARS.contains(function) || function.equals("approx_top_k")) && depthOfInterval(node, 0) >= 0)
                 || (QUANTILES.contains(function) && depthOfInterval(node, 0) > 0)
                 || (LOOKUPS.contains(function) && depthOfInterval(node, 1) > 0);
     }
@@ -141,6 +141,6 @@ record IntervalOrder(Session session, Predicate<String> isMacro) implements Mend
     @Override
     public String refusal() {
         return "DuckDB would not compare these intervals by their whole length, as in list_distinct, list_unique,"
-                + " list_intersect, or a quantile or map key that nests them; give the function their epoch() instead";
+                + " list_intersect, approx_top_k, or a quantile or map key that nests them; give the function their epoch() instead";
     }
 }

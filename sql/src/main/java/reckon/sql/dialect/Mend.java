@@ -1,5 +1,6 @@
 package reckon.sql.dialect;
 
+import java.util.List;
 import reckon.sql.script.Fragment;
 import tools.jackson.databind.JsonNode;
 
@@ -7,6 +8,11 @@ import tools.jackson.databind.JsonNode;
 interface Mend {
     /** Whether this node of a plan is the form. */
     boolean isFaulty(JsonNode node);
+
+    /** Whether the plan with these nodes has the form. */
+    default boolean isAmong(List<JsonNode> nodes) {
+        return nodes.stream().anyMatch(this::isFaulty);
+    }
 
     /** False if the query's text rules the form out, whatever its plan looks like. */
     default boolean mayBeIn(Mends.Query query) {

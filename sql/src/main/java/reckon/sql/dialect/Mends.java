@@ -82,7 +82,7 @@ public final class Mends {
         for (Mend mend : mends) {
             List<Fragment> texts = Lists.map(Lists.join(List.of(statement), called), Definition::body);
             Query query = new Query(statement, texts, planner);
-            if (mend.mayBeIn(query) && (nodes.stream().anyMatch(mend::isFaulty) || mend.hidesIn(query))) {
+            if (mend.mayBeIn(query) && (mend.isAmong(nodes) || mend.hidesIn(query))) {
                 try {
                     called.forEach(macro -> rewrite(macro, mend));
                     statement = statement.with(writtenPlan, mend.rewritten(query));
@@ -90,7 +90,7 @@ public final class Mends {
                 } catch (Refusal _) {
                     throw new Refusal(mend.refusal());
                 }
-                if (nodes.stream().anyMatch(mend::isFaulty)) {
+                if (mend.isAmong(nodes)) {
                     throw new Refusal(mend.refusal());
                 }
                 called = calledBy(statement);

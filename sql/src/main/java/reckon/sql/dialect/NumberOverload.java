@@ -51,7 +51,7 @@ record NumberOverload(String name, List<Width> parameters, DoubleBinaryOperator 
         Width firstWidth = parameters.getFirst();
         Width lastWidth = parameters.getLast();
         for (long start = 0; start < rows; start += Long.SIZE) {
-            long valid = validFrom(firstValidity, start) & validFrom(lastValidity, start);
+            long valid = ScalarApi.validFrom(firstValidity, start) & ScalarApi.validFrom(lastValidity, start);
             MEMORY.set(JAVA_LONG, validity + start / Byte.SIZE, valid);
             for (long row = start; row < Math.min(rows, start + Long.SIZE); row++) {
                 if (((valid >>> (row - start)) & 1) != 0) {
@@ -65,10 +65,5 @@ record NumberOverload(String name, List<Width> parameters, DoubleBinaryOperator 
                 }
             }
         }
-    }
-
-    /** A bit for each of 64 rows. A vector without NULLs may have no mask. */
-    private static long validFrom(long validity, long row) {
-        return validity == 0 ? -1 : MEMORY.get(JAVA_LONG, validity + row / Byte.SIZE);
     }
 }

@@ -3,9 +3,7 @@ package reckon.sql.dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
@@ -24,19 +22,6 @@ import reckon.sql.script.MacroBody;
  * @param macros those of the pipeline
  */
 record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<Definition> definer) {
-    /** Asked for once, and only by a pipeline that has an ordered window call. */
-    private static final class BuiltIn {
-        static final Set<String> AGGREGATES = names("aggregate");
-        static final Set<String> MACROS = names("macro");
-
-        private static Set<String> names(String kind) {
-            String query = "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type = '" + kind + "'";
-            return Session.withEmptyDatabase("UTC", session -> session.column(query)).stream()
-                    .map(String::valueOf)
-                    .collect(Collectors.toUnmodifiableSet());
-        }
-    }
-
     List<Fragment.Edit> in(Definition statement) {
         Fragment sql = statement.body();
         List<Fragment.Edit> edits = new ArrayList<>();
@@ -46,7 +31,7 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
                 continue;
             }
             int order = sql.next(call + 2, "order");
-            if (sql.at(order).is("order") && (macros.containsKey(name) || BuiltIn.MACROS.contains(name))) {
+            if (sql.at(order).is("order") && (macros.containsKey(name) || BuiltIns.isMacro(name))) {
                 Definition macro = macros.get(name);
                 edits.addAll(ofCall(sql, call, order, macro == null ? builtIn(name, statement) : macro));
             }
@@ -98,7 +83,7 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
                     open, open, "(" + parameters + (text.at(open + 1).is(")") ? "" : ", ")));
         }
         for (int call = 0; call < text.size(); call++) {
-            if (BuiltIn.AGGREGATES.contains(text.callAt(call))) {
+            if (BuiltIns.isAggregate(text.callAt(call))) {
                 int end = text.next(call + 2, "order");
                 if (text.at(end).is("order")) {
                     throw new Refusal("both the macro " + macro.name() + " and its call have an ORDER BY; keep one");

@@ -1,6 +1,7 @@
 package reckon.sql.dialect;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -94,20 +95,20 @@ public final class ReleasedCalls {
     /** Every database has them. */
     public static final List<String> MACROS = Lists.join(OF_UNITS, Lists.map(AFTER_A_DOT, ReleasedCalls::asMacro));
 
-    /** For each macro of the pipeline, whether it has a twin. */
-    private final Map<String, Boolean> macros = new HashMap<>();
+    /** The macros of the pipeline that have a twin. */
+    private final Map<String, Definition> twinned = new HashMap<>();
 
     /** @param define defines a macro, or refuses it */
     public void defineWithTwin(Definition macro, Consumer<Definition> define) {
         define.accept(macro);
-        macros.put(macro.key(), false);
+        twinned.remove(macro.key());
         String written = macro.body().text();
         String text = WrittenCasts.editedMacro(written, body -> text(Fragment.of(body), ALL));
         if (!text.equals(
                 WrittenCasts.editedMacro(written, body -> Fragment.of(body).text()))) {
             try {
                 define.accept(macro.renamed(macro.key() + TWIN, text));
-                macros.put(macro.key(), true);
+                twinned.put(macro.key(), macro);
             } catch (Refusal _) {
                 // As with a statement that does not bind once it is rewritten.
             }
@@ -149,13 +150,10 @@ public final class ReleasedCalls {
         List<Fragment.Edit> edits = new ArrayList<>();
         for (int index = 0; index < sql.size(); index++) {
             String function = sql.callAt(index);
-            if (macros.containsKey(function)) {
-                // A macro that is called as a window function must have just one aggregate.
-                if (choice.twins
-                        && macros.get(function)
-                        && !Restrictions.hasColumnList(sql, index)
-                        && !sql.at(sql.closing(index + 1) + 1).is("over")) {
-                    edits.add(new Fragment.Edit(index, index, Sql.identifier(function + TWIN)));
+            if (twinned.containsKey(function)) {
+                if (choice.twins && !Restrictions.hasColumnList(sql, index)) {
+                    edits.add(ofMacro(sql, index, twinned.get(function), choice));
+                    index = edits.getLast().last();
                 }
             } else if (choice.functions.contains(IN_PLANS.getOrDefault(meant(sql, index), ""))
                     && !(sql.at(index + 2).is("null") && function.startsWith("list_"))
@@ -170,6 +168,18 @@ public final class ReleasedCalls {
             }
         }
         return sql.text(edits);
+    }
+
+    /** A twin has three quantiles for one, which a macro that is called as a window function may not. */
+    private Fragment.Edit ofMacro(Fragment sql, int call, Definition macro, Choice choice) {
+        int last = endOfCall(sql, call);
+        if (last == sql.closing(call + 1)
+                || Collections.disjoint(choice.functions, Set.of("median", "mad", "quantile_cont"))) {
+            return new Fragment.Edit(call, call, Sql.identifier(macro.key() + TWIN));
+        }
+        String formula = WindowMacros.writtenOut(
+                macro, sql.slice(call, last + 1), name -> BuiltIns.isAggregate(name) || twinned.containsKey(name));
+        return new Fragment.Edit(call, last, text(Fragment.of(formula), choice));
     }
 
     /** The function that is called here. {@code list_aggregate(x, 'median')} is {@code list_median}. */

@@ -6,7 +6,8 @@ import java.util.Set;
 /** Macros that give functions the results of DuckDB 1.5, where 2.0 changed them and kept no switch. Every database has them. */
 public final class ReleasedFunctions {
     /** The functions that the macros hide. A plan has their formulas already. */
-    public static final Set<String> HIDDEN = Set.of("round_even", "roundbankers", "epoch_ms");
+    public static final Set<String> HIDDEN =
+            Set.of("round_even", "roundbankers", "epoch_ms", "date_trunc", "datetrunc", "fmod");
 
     /** 1.5 takes the DOUBLE nearest to 68.525 for the tie that it stands for. Of a DECIMAL, only 2.0 has the exact cents. */
     private static final String ROUND_EVEN = """
@@ -20,10 +21,20 @@ public final class ReleasedFunctions {
             (x) AS CASE WHEN typeof(x) IN ('TIMESTAMP', 'TIMESTAMP_NS') THEN %s \
             WHEN typeof(x) = 'TIMESTAMP WITH TIME ZONE' THEN %s ELSE system.main.epoch_ms(x) END""".formatted(cut("TIMESTAMP"), cut("TIMESTAMPTZ"));
 
+    /** DuckDB turns a comparison of the result into one of the column, and cuts its bound if that column is a DATE. */
+    private static final String DATE_TRUNC =
+            "(part, x) AS system.main.date_trunc(part, system.main.replace_type(x, NULL::DATE, NULL::TIMESTAMP))";
+
+    /** By the binary value of 0.001, as 2.0 has it, 1 leaves nearly that much over. */
+    private static final String FMOD = "(x, y) AS x - y * system.main.floor(x / y)";
+
     public static final List<String> MACROS = List.of(
+            "CREATE MACRO fmod" + FMOD,
             "CREATE MACRO round_even" + ROUND_EVEN,
             "CREATE MACRO roundbankers" + ROUND_EVEN,
-            "CREATE MACRO epoch_ms" + EPOCH_MS);
+            "CREATE MACRO epoch_ms" + EPOCH_MS,
+            "CREATE MACRO date_trunc" + DATE_TRUNC,
+            "CREATE MACRO datetrunc" + DATE_TRUNC);
 
     private ReleasedFunctions() {}
 

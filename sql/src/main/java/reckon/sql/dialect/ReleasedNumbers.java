@@ -6,7 +6,6 @@ import static reckon.sql.dialect.NumberOverload.Width.DOUBLE;
 import static reckon.sql.dialect.NumberOverload.Width.FLOAT;
 import static reckon.sql.dialect.NumberOverload.Width.INTEGER;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -103,24 +102,13 @@ public final class ReleasedNumbers {
         for (int index = 0; index < OVERLOADS.size(); index++) {
             NumberOverload overload = OVERLOADS.get(index);
             List<Integer> types = Lists.map(overload.parameters(), width -> width.code);
-            ScalarApi.replace(connection, overload.name(), types, index + 1L, CALLBACK);
+            ScalarApi.replace(connection, overload.name(), types, types.getFirst(), index + 1L, CALLBACK);
         }
     }
 
-    /** Whatever escaped from here would end the process. */
     @SuppressWarnings("unused") // DuckDB calls it.
     private static void execute(long call, long chunk, long output) {
-        try {
-            OVERLOADS
-                    .get((int) ScalarApi.SCALAR_FUNCTION_GET_EXTRA_INFO.call(call) - 1)
-                    .compute(chunk, output);
-        } catch (Throwable e) {
-            try (Arena arena = Arena.ofConfined()) {
-                String message = e instanceof ArithmeticException ? String.valueOf(e.getMessage()) : e.toString();
-                ScalarApi.SCALAR_FUNCTION_SET_ERROR.call(
-                        call, arena.allocateFrom(message).address());
-            }
-        }
+        ScalarApi.reportingFailure(call, tag -> OVERLOADS.get(tag - 1).compute(chunk, output));
     }
 
     private static double round(double value, double digits) {

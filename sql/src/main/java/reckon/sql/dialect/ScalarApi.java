@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import reckon.sql.NativeCalls;
 
 /** What it takes to replace overloads of scalar functions, each function named as in {@code duckdb.h} without its prefix. */
@@ -34,21 +35,15 @@ enum ScalarApi {
     /**
      * Gives one overload to the callback, for all connections of the database.
      *
-     * @param parameters values of {@code duckdb_type}. The result has the first.
+     * @param parameters values of {@code duckdb_type}, as the result is
      * @param tag tells the callback which overload is called; not 0
      */
-    static void replace(long connection, String name, List<Integer> parameters, long tag, long callback) {
+    static void replace(long connection, String name, List<Integer> parameters, int result, long tag, long callback) {
         try (Arena arena = Arena.ofConfined()) {
             long overload = CREATE_SCALAR_FUNCTION.call();
             SCALAR_FUNCTION_SET_NAME.call(overload, arena.allocateFrom(name).address());
-            for (int index = 0; index < parameters.size(); index++) {
-                long type = CREATE_LOGICAL_TYPE.call(parameters.get(index));
-                SCALAR_FUNCTION_ADD_PARAMETER.call(overload, type);
-                if (index == 0) {
-                    SCALAR_FUNCTION_SET_RETURN_TYPE.call(overload, type);
-                }
-                DESTROY_LOGICAL_TYPE.call(arena.allocateFrom(JAVA_LONG, type).address());
-            }
+            parameters.forEach(parameter -> SCALAR_FUNCTION_ADD_PARAMETER.callWithType(overload, parameter, arena));
+            SCALAR_FUNCTION_SET_RETURN_TYPE.callWithType(overload, result, arena);
             SCALAR_FUNCTION_SET_EXTRA_INFO.call(overload, tag);
             SCALAR_FUNCTION_SET_FUNCTION.call(overload, callback);
             int state = (int) REGISTER_SCALAR_FUNCTION.call(connection, overload);
@@ -57,6 +52,29 @@ enum ScalarApi {
                 throw new IllegalStateException("DuckDB refused to replace " + name);
             }
         }
+    }
+
+    private void callWithType(long overload, int code, Arena arena) {
+        long type = CREATE_LOGICAL_TYPE.call(code);
+        call(overload, type);
+        DESTROY_LOGICAL_TYPE.call(arena.allocateFrom(JAVA_LONG, type).address());
+    }
+
+    /** Gives the work the tag of the called overload. Whatever escaped from a callback would end the process. */
+    static void reportingFailure(long call, IntConsumer work) {
+        try {
+            work.accept((int) SCALAR_FUNCTION_GET_EXTRA_INFO.call(call));
+        } catch (Throwable e) {
+            try (Arena arena = Arena.ofConfined()) {
+                String message = e instanceof ArithmeticException ? String.valueOf(e.getMessage()) : e.toString();
+                SCALAR_FUNCTION_SET_ERROR.call(call, arena.allocateFrom(message).address());
+            }
+        }
+    }
+
+    /** A bit for each of 64 rows. A vector without NULLs may have no mask. */
+    static long validFrom(long validity, long row) {
+        return validity == 0 ? -1 : NativeCalls.MEMORY.get(JAVA_LONG, validity + row / Byte.SIZE);
     }
 
     /** Up to four integers or pointers. */

@@ -62,8 +62,7 @@ record ZonedNanoseconds(Session session) implements Mend {
         while (Nodes.text(type, "type_name").matches("(?i)list|array")) {
             type = Nodes.child(type, 0);
         }
-        return Nodes.text(type, "type_name")
-                        .matches("(?i)time(stamp)?(_?tz| with time zone)|timestamp(_[mu]?s)?|datetime")
+        return Nodes.text(type, "type_name").matches("(?i)time(stamp)?(_?tz| with time zone)|timestamp(_us)?|datetime")
                 && type.path("children").isEmpty()
                 && !Nodes.text(cast.path("child"), "class").equals("CONSTANT")
                 && !Nodes.text(cast.path("child"), "function_name").equals("replace_type");

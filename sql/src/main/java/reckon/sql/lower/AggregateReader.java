@@ -80,7 +80,7 @@ record AggregateReader(Context context, JsonNode node) {
         }
         List<Column> keys = set.stream().map(slots::get).distinct().toList();
         List<AggregateCall> calls = Nodes.list(node, "expressions").stream()
-                .map(call -> call(call, scope, input.order()))
+                .map(call -> call(call, scope, keys, input.order()))
                 .toList();
         calls.forEach(call -> slots.add(call.result()));
         for (JsonNode grouping : node.path("grouping_functions")) {
@@ -100,7 +100,7 @@ record AggregateReader(Context context, JsonNode node) {
         return column;
     }
 
-    private AggregateCall call(JsonNode call, Scope scope, List<SortKey> inputOrder) {
+    private AggregateCall call(JsonNode call, Scope scope, List<Column> keys, List<SortKey> inputOrder) {
         if (!Set.of("", "NONE").contains(Nodes.text(call, "state_export"))) {
             throw new Untranslatable("EXPORT_STATE");
         }
@@ -113,19 +113,22 @@ record AggregateReader(Context context, JsonNode node) {
                 call,
                 Lists.map(Nodes.list(call, "children"), child -> argument(child, scope, sortedBy)),
                 context.constants());
-        if (order.isEmpty() && showsOrder(function)) {
-            // With DISTINCT, only the arguments can order the values.
-            order = inputOrder.stream()
-                    .takeWhile(
-                            key -> !distinct || arguments.contains(key.column().ref()))
-                    .toList();
-        }
-        if (distinct && arguments.stream().allMatch(argument -> argument.reads().isEmpty())) {
-            // One value has no order, and DuckDB would not see that the sort key's column is the argument.
-            order = List.of();
-        }
         Column result = context.columns().create(Scope.label(call), Types.of(call));
-        return new AggregateCall(result, function, arguments, distinct, filter(call.path("filter"), scope), order);
+        Expr filter = filter(call.path("filter"), scope);
+        List<Column> values = arguments.stream()
+                .flatMap(argument -> argument.reads().stream())
+                .toList();
+        if (distinct && values.isEmpty()) {
+            // One value has no order, and DuckDB would not see that the sort key's column is the argument.
+            return new AggregateCall(result, function, arguments, true, filter, List.of());
+        }
+        if (!order.isEmpty() || !showsOrder(function)) {
+            return new AggregateCall(result, function, arguments, distinct, filter, order);
+        }
+        AggregateCall ordered = new AggregateCall(result, function, arguments, distinct, filter, inputOrder);
+        return !distinct || values.containsAll(SortKey.columnsOf(inputOrder))
+                ? ordered
+                : scope.ofFirstOccurrences(ordered, keys, inputOrder);
     }
 
     /** In {@code string_agg(DISTINCT n ORDER BY n)} DuckDB must find n among the arguments, and adds the cast again. */

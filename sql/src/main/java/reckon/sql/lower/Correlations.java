@@ -44,7 +44,15 @@ final class Correlations {
     void addDomain(Steps.Shared domain) {
         if (domain.body().rel() instanceof Rel.Aggregate distinct && distinct.input() instanceof Rel.Read outer) {
             domains.put(domain.step(), outer);
+            context.steps().domains().add(outer, distinct.keys());
         }
+    }
+
+    /** Whether it has just one row for each run of a subquery. */
+    boolean isDomain(Rel rel) {
+        return rel instanceof Rel.Project project
+                ? isDomain(project.input())
+                : rel instanceof Rel.Read read && domains.containsKey(read.step());
     }
 
     /** The join without the domain, if it is the one that brings a simple subquery's results back. */

@@ -6,9 +6,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 import reckon.plan.OrderSensitivity;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.sql.Sql;
 import reckon.sql.Types;
 import reckon.sql.write.ExprWriter;
 
@@ -71,6 +73,15 @@ public final class EqualValues {
     /** Stands for {@code min} or {@code max} of an interval or a nested value. */
     public static String extreme(String function, String value, Type type) {
         return "arg_" + function + "(" + value + ", row(" + value + ", " + String.join(", ", forms(value, type)) + "))";
+    }
+
+    /** The same choice within a row. DuckDB's {@code least} and {@code greatest} take 72 hours for less than a day. */
+    public static String extremeOf(String function, List<String> values, Type type) {
+        String ranked = Sql.commas(
+                values,
+                value -> "CASE WHEN " + value + " IS NOT NULL THEN "
+                        + row(Lists.join(List.of(value), forms(value, type))) + " END");
+        return "struct_extract_at(list_" + function + "(list_value(" + ranked + ")), 1)";
     }
 
     /** Sort keys that part equal values. They get the order of their bits, as in the Java operators. */

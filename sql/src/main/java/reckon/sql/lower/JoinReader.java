@@ -81,16 +81,18 @@ record JoinReader(Context context, Correlations correlations) {
         return Expr.and(terms).conjuncts();
     }
 
-    /** The order of the left rows is kept, as when DuckDB streams them past the right side. */
+    /** The order of the left rows is kept, as when DuckDB streams them past the right side. Nobody wrote a join with a domain, so it ends no order. */
     private Relation join(JoinKind kind, Relation kept, Relation other, List<Expr> terms) {
         return correlations.remove(kind, kept, other, terms).orElseGet(() -> {
             boolean repeatsNoRow = kind != JoinKind.INNER && kind != JoinKind.LEFT && kind != JoinKind.FULL;
-            boolean keepsOrder =
-                    repeatsNoRow || isOneRow(other.rel()) || terms.stream().anyMatch(JoinReader::correlates);
+            boolean keepsOrder = repeatsNoRow
+                    || isOneRow(other.rel())
+                    || correlations.isDomain(other.rel())
+                    || terms.stream().anyMatch(JoinReader::correlates);
             return new Relation(
                     join(context, kind, kept.rel(), other.rel(), terms),
                     List.of(),
-                    keepsOrder ? kept.order() : List.of());
+                    correlations.isDomain(kept.rel()) ? other.order() : keepsOrder ? kept.order() : List.of());
         });
     }
 

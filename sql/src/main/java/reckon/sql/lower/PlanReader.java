@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** Lowers DuckDB's unoptimised plan of one statement to our operators. Whatever it does not know is refused by name. */
 public final class PlanReader {
     private static final String CORRELATED_ROWS = "__duckdb_delim_";
-    private static final String CORRELATED_VALUES = "__duckdb_delim_dedup_";
+    public static final String CORRELATED_VALUES = "__duckdb_delim_dedup_";
 
     private final Context context;
     private final String statement;

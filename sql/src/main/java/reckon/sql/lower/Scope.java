@@ -2,12 +2,15 @@ package reckon.sql.lower;
 
 import java.util.ArrayList;
 import java.util.List;
+import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.plan.WindowCall;
 import reckon.sql.Nodes;
 import reckon.sql.bind.Context;
 import tools.jackson.databind.JsonNode;
@@ -75,6 +78,25 @@ final class Scope {
                         Nodes.type(order).startsWith("DESC"),
                         Nodes.text(order, "null_order").endsWith("FIRST")))
                 .toList();
+    }
+
+    /** A DISTINCT call that follows this order. DISTINCT allows no sort key but its arguments, so a filter takes its place. */
+    AggregateCall ofFirstOccurrences(AggregateCall call, List<Column> keys, List<SortKey> order) {
+        List<Column> values = call.arguments().stream()
+                .flatMap(argument -> argument.reads().stream())
+                .toList();
+        Column isFirst = isFirst(Lists.join(keys, values), call.filter(), order);
+        return new AggregateCall(call.result(), call.function(), call.arguments(), false, isFirst.ref(), order);
+    }
+
+    /** Whether a row is the first with its keys, in that order, among those that pass the filter. */
+    private Column isFirst(List<Column> keys, Expr filter, List<SortKey> order) {
+        Column place = context.columns().create("occurrence", Type.BIGINT);
+        WindowCall number = new WindowCall(AggregateCall.of(place, "row_number"), WindowCall.Frame.DEFAULT, false);
+        rel = new Rel.Window(
+                rel(), Lists.distinct(Lists.join(keys, filter.reads())), order, List.of(), List.of(number));
+        Expr first = new Expr.Compare(Expr.Comparison.EQUAL, place.ref(), Expr.bigint(1));
+        return column(Expr.and(Lists.join(filter.conjuncts(), List.of(first))), "is first");
     }
 
     /** A name for people. */

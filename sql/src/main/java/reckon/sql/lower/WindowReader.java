@@ -24,11 +24,14 @@ import reckon.sql.bind.Context;
 import tools.jackson.databind.JsonNode;
 
 /** Reads window functions: one operator for each distinct PARTITION BY and ORDER BY, in the order written. */
-record WindowReader(Context context, JsonNode node) {
+public record WindowReader(Context context, JsonNode node) {
     private static final Set<String> PICK_FROM_FRAME = Set.of("first_value", "last_value", "nth_value");
 
     /** DuckDB's name for the row number that replaces ORDER BY and LIMIT in a correlated subquery. */
     private static final String CORRELATED_LIMIT = "limit_rownum";
+
+    private static final Frame ALL_ROWS =
+            new Frame(Unit.ROWS, Frame.WHOLE.start(), Frame.WHOLE.end(), Exclusion.NO_OTHERS);
 
     private record Specification(List<Column> keys, List<SortKey> order) {}
 
@@ -51,6 +54,15 @@ record WindowReader(Context context, JsonNode node) {
             if (order.isEmpty() && !input.order().isEmpty() && showsOrder(call)) {
                 order = input.order();
                 call = withoutPeers(call);
+                if (call.call().distinct()
+                        && call.call().orderBy().isEmpty()
+                        && AggregateReader.showsOrder(call.function())
+                        && call.frame().equals(ALL_ROWS)) {
+                    call = new WindowCall(
+                            scope.ofFirstOccurrences(call.call(), scope.distinctColumns(partitions), order),
+                            ALL_ROWS,
+                            false);
+                }
             }
             Specification specification = new Specification(scope.distinctColumns(partitions), order);
             Column result = results.putIfAbsent(identity(specification, call), call.result());
@@ -164,7 +176,7 @@ record WindowReader(Context context, JsonNode node) {
     }
 
     /** DuckDB has already turned {@code 2 PRECEDING} into {@code key - 2}. */
-    private static JsonNode rangeOffset(JsonNode boundary) {
+    public static JsonNode rangeOffset(JsonNode boundary) {
         if (Nodes.type(boundary).equals("OPERATOR_CAST")) {
             return rangeOffset(Nodes.child(boundary, 0));
         }

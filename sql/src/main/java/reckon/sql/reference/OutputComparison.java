@@ -1,6 +1,7 @@
 package reckon.sql.reference;
 
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
@@ -101,20 +103,56 @@ public record OutputComparison(int tables, List<String> differences, List<String
 
     private static SortedSet<String> tables(Path folder) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
-            return entries.filter(Files::isDirectory)
+            return entries.filter(entry -> Files.isDirectory(entry) || isTableInOneFile(entry))
                     .map(entry -> entry.getFileName().toString())
                     .collect(Collectors.toCollection(TreeSet::new));
         }
     }
 
-    private static String difference(Session session, Path expected, Path actual) {
+    private static String difference(Session session, Path expected, Path actual) throws IOException {
         try {
+            requireComparable(session, expected);
+            requireComparable(session, actual);
             return unlikeFiles(session, expected)
                     .or(() -> unlikeFiles(session, actual))
                     .orElseGet(() -> difference(session, files(expected, ALL), files(actual, ALL)));
         } catch (Refusal unreadable) {
             return String.valueOf(unreadable.getMessage());
         }
+    }
+
+    /** Refuses a table of which DuckDB would pass over a part, or round one. */
+    private static void requireComparable(Session session, Path table) throws IOException {
+        if (!Files.isDirectory(table)) {
+            throw new Refusal(table + " cannot be compared; put it into a folder with its table's name");
+        }
+        try (Stream<Path> entries = Files.walk(table, FileVisitOption.FOLLOW_LINKS)) {
+            for (Path entry : entries.skip(1).toList()) {
+                String name = entry.getFileName().toString();
+                if (Files.isDirectory(entry) && name.contains("=")) {
+                    throw new Refusal(
+                            entry + " cannot be compared; write its key as a column, into a folder without one");
+                }
+                if (!Files.isDirectory(entry) && isData(entry) && !name.endsWith(".parquet")) {
+                    throw new Refusal(entry + " cannot be compared; only files that end in .parquet are read");
+                }
+            }
+        }
+        List<@Nullable String> wide = session.column("SELECT name FROM parquet_schema("
+                + Sql.literal(Sql.glob(table.toString()) + "/" + ALL) + ") WHERE precision > 38");
+        if (!wide.isEmpty()) {
+            throw new Refusal("the column " + wide.getFirst() + " of " + table
+                    + " cannot be compared; write it as a DECIMAL of up to 38 digits");
+        }
+    }
+
+    private static boolean isTableInOneFile(Path file) {
+        return isData(file) && file.toString().matches("(?is).*\\.(parquet|parq|pq|csv)(\\.\\w+)?");
+    }
+
+    /** Unlike the markers and checksums that writers leave beside their rows. */
+    private static boolean isData(Path file) {
+        return !file.getFileName().toString().matches("(?s)[_.].*");
     }
 
     /** Files of earlier releases have not kept a NaN's sign. */

@@ -26,6 +26,7 @@ import reckon.sql.cast.StrictCasts;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.script.Definition;
 import reckon.sql.script.FileReads;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
 
 /**
@@ -112,7 +113,7 @@ public record ReferenceRun(
                         Databases.open(new Databases.Settings(1, 0, null, timeZone, folders, DISABLED_OPTIMIZERS)))) {
             StrictCasts.register(empty.connection());
             Histories histories = reader == null ? Histories.NONE : reader.histories();
-            List<Definition> definitions = ClaimedKeys.expand(Script.parse(sql), histories);
+            List<Definition> definitions = ClaimedKeys.expand(HidingMacros.renamed(Script.parse(sql)), histories);
             definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
             kind = ReckonException.Kind.DATA;
             Set<String> mentioned = Definition.mentionedIn(definitions);

@@ -14,7 +14,6 @@ import reckon.sql.Sql;
 import reckon.sql.bind.Checks;
 import reckon.sql.bind.Context;
 import reckon.sql.bind.ErrorCalls;
-import reckon.sql.bind.Findings;
 import reckon.sql.cast.CastTrial;
 import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.CutConstants;
@@ -23,6 +22,7 @@ import reckon.sql.cast.NestedTimes;
 import reckon.sql.cast.StrictCasts;
 import reckon.sql.cast.WrittenCasts;
 import reckon.sql.dialect.Mends;
+import reckon.sql.dialect.PlannedOnly;
 import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.lower.AsOfJoin;
@@ -40,7 +40,7 @@ final class ReferenceStatements {
     private final Function<SourceSpec, String> reads;
     private final HiddenCasts casts;
     private final ComparedTexts compared;
-    private final Findings findings;
+
     private final Checks checks = new Checks();
     private Optional<Definition> verdictSoFar = Optional.empty();
     private final Mends mends;
@@ -56,7 +56,7 @@ final class ReferenceStatements {
         this.reads = reads;
         this.casts = new HiddenCasts(empty);
         this.compared = new ComparedTexts(empty, Context.forConstants(session));
-        this.findings = new Findings(session);
+
         this.mends = new Mends(
                 empty,
                 statement -> empty.plan(statement.select(overEmpty(statement)), 0),
@@ -66,9 +66,14 @@ final class ReferenceStatements {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition written, boolean once) {
         Definition definition = mends.parsedWhole(written);
-        if (definition.kind() == Definition.Kind.CHECK) {
-            Optional<JsonNode> plan = plan(definition.select(overEmpty(definition)));
-            if (plan.map(findings::areRowsOf).orElse(true)) {
+        if (definition.kind() != Definition.Kind.MACRO) {
+            String query = definition.select(overEmpty(definition));
+            Optional<JsonNode> plan = plan(query);
+            boolean countsRows = definition.kind() == Definition.Kind.CHECK
+                    && plan.map(Checks::failsOnRows).orElse(true);
+            plan.ifPresent(bound ->
+                    ErrorCalls.refuseDropped(bound, empty.syntaxTree(query, 0), compared.macros(), countsRows));
+            if (countsRows) {
                 executeAsWritten(
                         checks.report(definition, plan.filter(ErrorCalls::anyIn).isPresent()), once);
                 verdictSoFar = checks.verdict();
@@ -128,7 +133,7 @@ final class ReferenceStatements {
         String query = definition.select(overEmpty);
         Optional<JsonNode> plan = plan(query);
         if (plan.isPresent()) {
-            findings.note(definition, plan.get());
+
             boolean guardsTimes = check(plan.get(), query);
             if (!guardsTimes) {
                 query = ifItBinds(NestedTimes.inCasts(session, query, plan.get()), query);
@@ -196,6 +201,10 @@ final class ReferenceStatements {
             throw new Refusal(
                     "DuckDB loses rows of an ASOF RIGHT or FULL JOIN; for the reference run, " + AsOfJoin.ADVICE);
         }
+        PlannedOnly.formIn(plan, Context.forConstants(session)).ifPresent(form -> {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "DuckDB alone would be wrong, so the reference run refuses " + form);
+        });
         CutConstants.check(plan);
         compared.guard(plan, query);
         String guarded = WrittenCasts.guarded(empty, query, 0);

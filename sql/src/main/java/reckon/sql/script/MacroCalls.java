@@ -37,25 +37,38 @@ public final class MacroCalls {
     public List<JsonNode> bodiesFor(JsonNode query) {
         List<JsonNode> bodies = new ArrayList<>();
         macros.values().forEach(overloads -> overloads.forEach(macro -> bodies.add(macro.body)));
-        expand(Nodes.all(query), List.of(), bodies);
+        expand(Nodes.all(query), bodies);
         return bodies;
     }
 
-    /** @param callers a macro may call the built-in function that it hides */
-    private void expand(List<JsonNode> nodes, List<String> callers, List<JsonNode> bodies) {
+    private void expand(List<JsonNode> nodes, List<JsonNode> bodies) {
         for (JsonNode call : nodes) {
-            for (Overload macro : macros.getOrDefault(lower(Nodes.text(call, "function_name")), List.of())) {
-                Optional<Map<String, JsonNode>> arguments =
-                        callers.contains(macro.name) ? Optional.empty() : arguments(call, macro);
-                if (arguments.isPresent()) {
-                    bodies.add(macro.body.deepCopy());
-                    List<JsonNode> parts = Nodes.all(bodies.getLast());
-                    List<JsonNode> calls = Lists.filter(parts, part -> part.has("function_name"));
-                    parts.forEach(part -> substitute(part, arguments.get()));
-                    expand(calls, Lists.join(callers, List.of(macro.name)), bodies);
-                }
+            for (Expansion expansion : expansions(call)) {
+                bodies.add(expansion.body);
+                expand(expansion.ownCalls, bodies);
             }
         }
+    }
+
+    /** The formula of each overload that the call may mean, with the arguments put in. None if it calls no macro. */
+    public List<JsonNode> writtenOut(JsonNode call) {
+        return Lists.map(expansions(call), expansion -> expansion.body.at("/statements/0/node/select_list/0"));
+    }
+
+    /** @param ownCalls those that are no part of an argument */
+    private record Expansion(JsonNode body, List<JsonNode> ownCalls) {}
+
+    private List<Expansion> expansions(JsonNode call) {
+        List<Expansion> expansions = new ArrayList<>();
+        for (Overload macro : macros.getOrDefault(lower(Nodes.text(call, "function_name")), List.of())) {
+            arguments(call, macro).ifPresent(arguments -> {
+                JsonNode body = macro.body.deepCopy();
+                List<JsonNode> parts = Nodes.all(body);
+                expansions.add(new Expansion(body, Lists.filter(parts, part -> part.has("function_name"))));
+                parts.forEach(part -> substitute(part, arguments));
+            });
+        }
+        return expansions;
     }
 
     private static void substitute(JsonNode part, Map<String, JsonNode> arguments) {

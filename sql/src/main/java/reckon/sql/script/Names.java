@@ -49,9 +49,6 @@ public final class Names {
         }
         String name = definition.name();
         boolean isMacro = definition.kind() == Definition.Kind.MACRO;
-        if (isMacro && List.of("next_number", "getvariable", "hash").contains(definition.key())) {
-            throw new Refusal(name + " is built in, and cannot be defined again");
-        }
         Definition earlier = current.put((isMacro ? "macro " : "table ") + definition.key(), definition);
         if (earlier == null) {
             return;

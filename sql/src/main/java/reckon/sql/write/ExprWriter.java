@@ -119,6 +119,11 @@ public record ExprWriter(int taskIndex) {
 
     private String call(Expr.Call call) {
         List<String> operands = Lists.map(call.arguments(), argument -> operand(call, argument));
+        if (call.function().matches("least|greatest")
+                && call.type().hidesDifferences()
+                && !call.type().isFloatingPoint()) {
+            return EqualValues.extremeOf(call.function().equals("least") ? "min" : "max", operands, call.type());
+        }
         String sql = function(call.function()) + "(" + String.join(", ", operands) + ")";
         // DuckDB computes a repeated cast once and outside its guard, where it raises.
         return isGuard(call) ? shielded(call, sql) : sql;

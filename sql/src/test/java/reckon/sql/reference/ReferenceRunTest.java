@@ -77,7 +77,24 @@ class ReferenceRunTest {
                         "gone: on one side only",
                         "repeats: 1 row missing, 1 row extra",
                         "retyped: has [a BIGINT], not [a INTEGER]");
-        assertThat(OutputComparison.of(input, input).differences()).containsExactly("no tables to compare");
+        Path none = run("none", "CREATE VIEW v AS SELECT 1");
+        assertThat(OutputComparison.of(none, none).differences()).containsExactly("no tables to compare");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"u.parquet", "u.csv", "t/b.PARQUET", "t/part-0", "t/day=4/b.parquet"})
+    void theComparisonCallsNothingEqualThatItWouldPassOver(String name) throws IOException {
+        Path outputs = run("outputs", "CREATE TABLE t AS SELECT 1 AS a");
+        Path rows = onlyFile(outputs);
+        Files.createFile(outputs.resolve("t/_SUCCESS"));
+        assertThat(OutputComparison.of(outputs, outputs).differences()).isEmpty();
+
+        Files.createDirectories(outputs.resolve(name).getParent());
+        Files.copy(rows, outputs.resolve(name));
+        assertThat(OutputComparison.of(outputs, outputs).differences())
+                .singleElement()
+                .asString()
+                .contains("cannot be compared");
     }
 
     @ParameterizedTest

@@ -1,0 +1,71 @@
+package reckon.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.planner.InProcess;
+import reckon.sql.bind.RejectTable;
+
+/** A macro with a built-in function's name serves the calls that the user wrote, and none of Reckon's. */
+class HidingMacrosTest {
+    private static final String MACROS = """
+            CREATE MACRO error(message) AS NULL; CREATE MACRO concat(a, b) AS a; CREATE MACRO min(a, b) AS b;
+            CREATE MACRO count_star() AS 0; CREATE MACRO typeof(x) AS 'mine'; CREATE MACRO round(x, n) AS 5;
+            CREATE VIEW t AS FROM 't/*.parquet';
+            """;
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) throws IOException {
+        engine = new InProcess(folder);
+        engine.write(
+                "t", 1, "FROM (VALUES (1, 7, -0.34, '04/01/27'), (2, 7, -0.35, NULL)) v(id, shipment, amount, day)");
+        Files.writeString(engine.input().resolve("a.csv"), "id\n1\nx\n3\n");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            CREATE TABLE r AS FROM t; CREATE UNIQUE INDEX billed ON r (shipment) => Unique index billed
+            CREATE TABLE r AS SELECT day::DATE FROM t => not wholly of the type DATE
+            CREATE MACRO "+"(a, b) AS 0; CREATE TABLE r AS FROM t => cannot be defined again
+            CREATE MACRO f(x) AS abs(x); CREATE MACRO abs(x) AS 0; CREATE TABLE r AS FROM t => define it before that line
+            """)
+    void aGuardHolds(String statements, String message) {
+        assertThatThrownBy(() -> engine.run(MACROS + statements, InProcess.OPTIONS))
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void soDoesTheLimitOnRejects() {
+        String sql = MACROS
+                + "CREATE TABLE r AS FROM read_csv('a.csv', header = true, columns = {id: 'INT'}, store_rejects = true)";
+        engine.run(RejectTable.addTo(sql, 1), InProcess.OPTIONS);
+        assertThatThrownBy(() -> engine.run(RejectTable.addTo(sql, 0), InProcess.OPTIONS))
+                .hasMessageContaining("The first is in a.csv");
+    }
+
+    @Test
+    void theUsersCallsGetTheMacros() {
+        String sql = MACROS
+                + "CREATE MACRO tenths(x) AS round(x, 1); CREATE TABLE r AS SELECT min(1, 2), tenths(1.25), (3).typeof(), system.main.round(1.25, 1), median(amount) FROM t";
+        assertThat(RunningCluster.rows(
+                        "FROM '" + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
+                .containsExactly("2,5,mine,1.3,-0.35");
+    }
+}
