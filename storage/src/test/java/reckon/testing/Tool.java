@@ -22,6 +22,8 @@ public enum Tool {
     PYTHON("Python", "python3", "--version"),
     /** A Python with pyarrow, pyiceberg and pyspark. Spark takes the Java that is on the PATH. */
     READERS("Python with Spark", "readers-python", "--version"),
+    /** A Python with the release of DuckDB whose results Reckon promises. */
+    RELEASED_DUCKDB("Python with DuckDB", "released-python", "-c", "import duckdb"),
     MOUNTS("mount namespaces", "unshare", "--mount", "true"),
     CUTS(
             "network namespaces",
