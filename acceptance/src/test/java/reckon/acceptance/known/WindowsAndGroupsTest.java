@@ -43,7 +43,8 @@ class WindowsAndGroupsTest {
     void noPlanChangesAFramesEntropyOrEstimate(String partitions) {
         String sql =
                 "CREATE TABLE r AS SELECT id, entropy(day) OVER w AS e, approx_top_k(day, 2) OVER w AS t, approx_quantile(x, 0.3) OVER w AS q"
-                        + " FROM 't/*.parquet' WHERE id < 600 WINDOW w AS (" + partitions + " ORDER BY id ROWS 99 PRECEDING)";
+                        + " FROM 't/*.parquet' WHERE id < 600 WINDOW w AS (" + partitions
+                        + " ORDER BY id ROWS 99 PRECEDING)";
         engine.assertSameRows(
                 engine.run(sql, InProcess.OPTIONS), engine.run(sql, InProcess.OPTIONS.withRowsPerTask(50)));
     }
