@@ -2,6 +2,7 @@ package reckon.output;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.parquet.HeaderChecksums;
 
 /** What the footer says of one column of one row group. A dictionary page, if any, lies before the data page. */
 record Chunk(
@@ -14,7 +15,8 @@ record Chunk(
         long offset,
         long dataOffset,
         long storedBytes,
-        long plainBytes) {
+        long plainBytes,
+        HeaderChecksums headers) {
     private static final int ZSTD = 6;
 
     /** The lowest and highest value, in the plain encoding. */
@@ -38,6 +40,10 @@ record Chunk(
                 .int64(5, rows)
                 .int64(6, plainBytes)
                 .int64(7, storedBytes)
+                .structs(
+                        8,
+                        List.of(headers.text()),
+                        (text, pair) -> pair.string(1, HeaderChecksums.KEY).string(2, text))
                 .int64(9, dataOffset);
         if (hasDictionary) {
             column.int64(11, offset);

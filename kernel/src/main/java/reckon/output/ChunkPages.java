@@ -3,9 +3,12 @@ package reckon.output;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import reckon.columns.ByteOutput;
+import reckon.parquet.HeaderChecksums;
 import reckon.parquet.NativeCodecs;
 
 /** The pages of one column of one row group: a dictionary, if it has one, and then all of its values. */
@@ -36,6 +39,7 @@ final class ChunkPages {
     private byte[] compressed = new byte[0];
     private int dictionaryBytes;
     private long plainBytes;
+    private final List<String> headerChecksums = new ArrayList<>();
 
     void clear() {
         words.clear();
@@ -47,6 +51,7 @@ final class ChunkPages {
     /** Returns the pages as they go into the file. */
     ByteOutput compress(int rows, int encoding) {
         stored.clear();
+        headerChecksums.clear();
         plainBytes = 0;
         if (wordCount > 0) {
             store(
@@ -75,6 +80,10 @@ final class ChunkPages {
         return dictionaryBytes;
     }
 
+    HeaderChecksums headerChecksums() {
+        return new HeaderChecksums(List.copyOf(headerChecksums));
+    }
+
     long plainBytes() {
         return plainBytes;
     }
@@ -93,6 +102,7 @@ final class ChunkPages {
                         .int32(3, length)
                         .int32(4, (int) checksum.getValue())));
         plainBytes += stored.size() - start + content.size();
+        headerChecksums.add(HeaderChecksums.of(stored.array(), start, stored.size() - start));
         stored.append(compressed, 0, length);
     }
 }

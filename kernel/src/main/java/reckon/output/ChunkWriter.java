@@ -53,7 +53,8 @@ final class ChunkWriter {
                 offset,
                 offset + pages.dictionaryBytes(),
                 stored.size(),
-                pages.plainBytes());
+                pages.plainBytes(),
+                pages.headerChecksums());
     }
 
     private static void writeLevels(boolean @Nullable [] nulls, int rows, ByteOutput page) {

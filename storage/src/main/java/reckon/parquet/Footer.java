@@ -52,7 +52,14 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
      *
      * @param end of the pages, or of their indexes and Bloom filter, as far as the footer tells
      */
-    public record Chunk(int codec, ByteRange range, Bounds bounds, long uncompressedBytes, long values, long end) {}
+    public record Chunk(
+            int codec,
+            ByteRange range,
+            Bounds bounds,
+            long uncompressedBytes,
+            long values,
+            long end,
+            HeaderChecksums headers) {}
 
     /** The end of the file, from the footer's first byte. */
     public static byte[] bytesOf(RandomAccess file) {
@@ -168,7 +175,8 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
                                     chunk.bounds,
                                     chunk.uncompressedBytes,
                                     chunk.values,
-                                    end));
+                                    end,
+                                    chunk.headers));
         }
     }
 
@@ -181,12 +189,14 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
         long dictionary = 0;
         long bloomEnd = 0;
         Bounds bounds = Bounds.NONE;
+        HeaderChecksums headers = HeaderChecksums.NONE;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
                 case 4 -> codec = thrift.integer();
                 case 5 -> values = thrift.zigzag();
                 case 6 -> uncompressed = thrift.zigzag();
                 case 7 -> length = thrift.zigzag();
+                case 8 -> headers = HeaderChecksums.parse(thrift);
                 case 9 -> data = thrift.zigzag();
                 case 11 -> dictionary = thrift.numberOr(0);
                 case 12 -> {
@@ -203,6 +213,6 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
             throw new MalformedParquetException("a column has a negative offset or size");
         }
         ByteRange range = new ByteRange(start, Math.addExact(start, length));
-        return new Chunk(codec, range, bounds, uncompressed, values, Math.max(range.end(), bloomEnd));
+        return new Chunk(codec, range, bounds, uncompressed, values, Math.max(range.end(), bloomEnd), headers);
     }
 }

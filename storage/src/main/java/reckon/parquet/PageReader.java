@@ -18,15 +18,18 @@ final class PageReader {
     private final RandomAccess file;
     private final Workspace workspace;
     private final int codec;
+    private final HeaderChecksums headers;
     private final long declaredEnd;
     private final long end;
     private long next;
+    private int pages;
     private byte[] ahead = NONE;
 
     PageReader(RandomAccess file, Footer.Chunk chunk, Workspace workspace) {
         this.file = file;
         this.workspace = workspace;
         codec = chunk.codec();
+        headers = chunk.headers();
         next = chunk.range().start();
         declaredEnd = chunk.range().end();
         // Old writers leave a header out of a chunk's size, so only the rows say where a chunk ends.
@@ -34,7 +37,7 @@ final class PageReader {
     }
 
     PageHeader nextHeader() {
-        // No checksum covers a header. After one that hides rows, the next column's pages would pass for this one's.
+        // Most headers have no checksum. After one that hides rows, the next column's pages would pass for this one's.
         if (next == declaredEnd) {
             throw new MalformedParquetException(TOO_SHORT);
         }
@@ -55,6 +58,7 @@ final class PageReader {
     }
 
     private PageHeader pass(PageHeader header) {
+        headers.verify(pages++, ahead, header.headerBytes);
         ahead = NONE;
         next += (long) header.headerBytes + header.storedBytes;
         if (next > end) {

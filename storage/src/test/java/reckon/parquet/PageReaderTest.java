@@ -97,6 +97,8 @@ class PageReaderTest {
         };
         ByteRange all = new ByteRange(0, bytes.length);
         return new PageReader(
-                file, new Footer.Chunk(Codecs.SNAPPY, all, Bounds.NONE, 0, 0, all.end()), Workspace.acquire());
+                file,
+                new Footer.Chunk(Codecs.SNAPPY, all, Bounds.NONE, 0, 0, all.end(), HeaderChecksums.NONE),
+                Workspace.acquire());
     }
 }
