@@ -75,7 +75,7 @@ class KnownWarehouseLimitsTest {
     }
 
     @Test
-    void runWhoseStagingIsEmptiedDuringItsRenameIsTakenBack() throws IOException {
+    void runWhoseDraftIsCutDuringItsRenameIsTakenBack() throws IOException {
         Path folder = root.toRealPath().resolve("warehouse");
         FolderLayout layout = new FolderLayout(folder);
         Publication run = staged(new FolderStaging(layout, RUN.runId()));

@@ -12,8 +12,21 @@ record FolderLayout(Path warehouse) {
 
     /** A warehouse that is a symbolic link to another disk stages on that disk. */
     Path staging() throws IOException {
+        return sibling(".staging");
+    }
+
+    /** Runs are put together here, where whoever empties the staging cannot cut one as it is renamed into place. */
+    Path drafts() throws IOException {
+        return sibling(".drafts");
+    }
+
+    Path drafts(String runId) throws IOException {
+        return drafts().resolve(Names.encode(runId));
+    }
+
+    private Path sibling(String ending) throws IOException {
         Path real = Files.exists(warehouse) ? warehouse.toRealPath() : warehouse;
-        return real.resolveSibling(real.getFileName() + ".staging");
+        return real.resolveSibling(real.getFileName() + ending);
     }
 
     Path staging(String runId) throws IOException {

@@ -97,14 +97,15 @@ final class FolderWarehouse implements Warehouse {
 
     private void draftAndRename(Publication publication, Path target) throws IOException {
         Path staged = layout.staging(publication.receipt().runId());
-        Path draft = staged.resolve("draft-" + Names.unique());
+        Path ofRun = layout.drafts(publication.receipt().runId());
+        Path draft = ofRun.resolve("draft-" + Names.unique());
         try {
             disk.createFolders(layout.warehouse());
             disk.createFolders(draft);
             fill(draft, staged, publication);
             requireWhole(draft, publication);
             if (isPartial(target, publication.receipt())) {
-                disk.rename(target, staged.resolve("partial-" + Names.unique()));
+                disk.rename(target, ofRun.resolve("partial-" + Names.unique()));
             }
             disk.rename(draft, target);
         } catch (IOException e) {
@@ -118,10 +119,10 @@ final class FolderWarehouse implements Warehouse {
         try {
             requireWhole(target, publication);
         } catch (NoSuchFileException e) {
-            // Whoever is emptying staging had reached the draft. The run stays committed, and is linked or made again.
+            // Someone has deleted from the draft itself. The run stays committed, and is linked or made again.
             // After a long pause, though, the key may have gone to another run.
             if (holds(target, publication.receipt(), true)) {
-                disk.createFolders(staged);
+                disk.createFolders(ofRun);
                 disk.rename(target, draft);
                 throw e;
             }
@@ -330,6 +331,7 @@ final class FolderWarehouse implements Warehouse {
         try {
             Path staged = layout.staging(receipt.runId());
             disk.deleteTree(staged);
+            disk.deleteTree(layout.drafts(receipt.runId()));
             // Without its manifest a void run's place is someone else's, and a published run's is its own.
             if (holds(place, receipt, receipt.retention() != Retention.VOID)) {
                 disk.createFolders(layout.staging());
@@ -405,7 +407,7 @@ final class FolderWarehouse implements Warehouse {
     public void collect(Function<String, RunFate> fateOfRunId) {
         try {
             List<Path> listing = disk.list(layout.staging());
-            for (Path staged : listing) {
+            for (Path staged : Lists.join(listing, disk.list(layout.drafts()))) {
                 if (fateOfRunId.apply(String.valueOf(staged.getFileName())) != RunFate.OPEN) {
                     disk.deleteTree(staged);
                 }
@@ -420,6 +422,7 @@ final class FolderWarehouse implements Warehouse {
     public void checkWritable() {
         try {
             var _ = drafts.with(new byte[1], probe -> checkLink(layout.records().resolve(probe.getFileName()), probe));
+            disk.createFolders(layout.drafts());
         } catch (IOException e) {
             throw ReckonException.of("write to the warehouse " + layout.warehouse(), e);
         }

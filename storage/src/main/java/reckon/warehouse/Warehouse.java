@@ -58,10 +58,17 @@ public interface Warehouse {
 
     /** The folder or prefix that has the files of runs that are not published. */
     static String stagingOf(String address) {
+        return privatePlacesOf(address).getFirst();
+    }
+
+    /** The staging, and any other place of such files. */
+    static List<String> privatePlacesOf(String address) {
+        if (S3Address.matches(address)) {
+            return List.of(S3Layout.of(address).data().toString());
+        }
         try {
-            return S3Address.matches(address)
-                    ? S3Layout.of(address).data().toString()
-                    : new FolderLayout(Path.of(address)).staging().toString();
+            FolderLayout layout = new FolderLayout(Path.of(address));
+            return List.of(layout.staging().toString(), layout.drafts().toString());
         } catch (IOException e) {
             throw ReckonException.of("find the warehouse " + address, e);
         }
@@ -92,6 +99,9 @@ public interface Warehouse {
      * false if the run's manifest came first, and fails if something else is there.
      */
     boolean bar(Receipt receipt);
+
+    /** Keeps a write that comes late from showing the lost files of a run that is about to be made again. A rename brings its files along. */
+    default void holdPlace(Receipt receipt) {}
 
     /** Whether the run's place holds its marker, or that of another void run of its key. */
     boolean isBarred(Receipt receipt);

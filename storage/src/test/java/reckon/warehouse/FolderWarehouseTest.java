@@ -139,6 +139,34 @@ class FolderWarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void aReaderNeverSeesAPartOfARunWhoseStagingIsEmptiedAtAnyStep() throws IOException {
+        int steps = stepsOfPublishing().size();
+        for (int struck = 0; struck < steps; struck++) {
+            FileUtils.cleanDirectory(root.toFile());
+            Publication run = stageRun("run-1", "night");
+            AtomicInteger untilStruck = new AtomicInteger(struck);
+            Disk disk = new Disk((_, _) -> {
+                assertThat(parquetUnder(folder)).isIn(Map.of(), WHOLE);
+                if (untilStruck.getAndDecrement() == 0) {
+                    // It has not reached every file yet.
+                    FileUtils.listFiles(root.resolve("warehouse.staging").toFile(), null, true).stream()
+                            .filter(file -> !file.getPath().contains("invoices"))
+                            .forEach(FileUtils::deleteQuietly);
+                }
+            });
+            try {
+                new FolderWarehouse(folder, disk).publish(run);
+            } catch (ReckonException e) {
+                assertThat(parquetUnder(folder)).isEmpty();
+                warehouse().publish(stageRun("run-1", "night"));
+            }
+            warehouse().collect(_ -> RunFate.PUBLISHED);
+            assertThat(parquetUnder(folder)).isEqualTo(WHOLE);
+            assertThat(root.resolve("warehouse.drafts")).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void aPublisherThatStallsAfterItsRenameLeavesTheKeysNextRunAlone() throws IOException {
         Publication stalled = stageRun("run-1", "night");
         Publication next = new Publication(receipt("run-2", "night"), List.of(stage(staging("run-2"), "t", "next")));

@@ -51,7 +51,7 @@ public record InputRoots(List<String> roots, List<String> closed) {
 
     public InputRoots withoutStagingOf(String warehouse) {
         List<String> more = new ArrayList<>(closed);
-        more.add(Warehouse.stagingOf(warehouse));
+        more.addAll(Warehouse.privatePlacesOf(warehouse));
         return new InputRoots(roots, more);
     }
 
