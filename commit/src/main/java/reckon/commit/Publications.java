@@ -194,7 +194,8 @@ final class Publications {
         lost = lostOf(run).orElseGet(() -> LostFiles.of(run)).foundAt(term.now.millis());
         term.effects.warn("Run %s is committed, and %s".formatted(run.key(), LostFiles.describe(missing)), null);
         return term.read(view -> view.execution(run.runId()))
-                .map(last -> term.apply(new Command.MakeAgain(run.runId(), term.number, last.number()))
+                .map(last -> term.ask(new Request.HoldPlace(run))
+                        .then(_ -> term.apply(new Command.MakeAgain(run.runId(), term.number, last.number())))
                         .ignored())
                 .orElseGet(Later::done);
     }

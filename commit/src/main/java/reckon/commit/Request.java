@@ -70,6 +70,8 @@ public sealed interface Request<T> {
 
     record Publish(Publication run) implements Request<Done> {}
 
+    record HoldPlace(Receipt run) implements Request<Done> {}
+
     record Bar(Receipt run) implements Request<Boolean> {}
 
     record IsBarred(Receipt run) implements Request<Boolean> {}

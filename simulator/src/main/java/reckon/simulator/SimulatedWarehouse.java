@@ -91,7 +91,7 @@ final class SimulatedWarehouse {
                         Run::key);
             case Request.ReadFailures _ -> Set.copyOf(failures);
             case Request.RecordFailure(var runId) -> done(() -> failures.add(runId));
-            case Request.CheckPlaceOf _, Request.CheckWritable _ -> Done.DONE;
+            case Request.CheckPlaceOf _, Request.HoldPlace _, Request.CheckWritable _ -> Done.DONE;
             case Request.MissingFiles(var runId, var files) -> lookFor(runId, files);
             case Request.Shows(var run) -> shows(run.runId());
             case Request.Find(var key) -> Optional.ofNullable(visibleByKey.get(key));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
+import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -29,6 +31,9 @@ import reckon.s3.S3Store;
 final class S3Warehouse implements Warehouse {
     /** Their names are used again, since a store may forbid deletion. But it takes the writes to one name in turn, and all workers may start at once. */
     private static final int PROBES = 1024;
+
+    /** A placeholder is the marker of this run id. Readers pass over it as over any marker, but it gives way to a run. */
+    private static final String NO_RUN = "";
 
     private static final Logger LOG = LoggerFactory.getLogger(S3Warehouse.class);
 
@@ -63,6 +68,13 @@ final class S3Warehouse implements Warehouse {
         Manifest own = new Manifest(receipt, layout.here(publication.files()));
         // Looking first also guards a store that ignores the condition on the write.
         if (!objects.isFree(address) || !objects.create(address, own.bytes())) {
+            placeholderAt(address).ifPresent(version -> {
+                if (!isWhole(own)) {
+                    throw new ReckonException(
+                            ReckonException.Kind.TRANSIENT, "Run '" + receipt.key() + "' has lost staged files");
+                }
+                store.replace(address, version, own.bytes());
+            });
             Manifest found = readAny(address, true)
                     .orElseThrow(() -> new ReckonException(
                             ReckonException.Kind.TRANSIENT, address + " exists, but cannot be read"));
@@ -85,8 +97,49 @@ final class S3Warehouse implements Warehouse {
     }
 
     @Override
+    public void holdPlace(Receipt run) {
+        Receipt none = new Receipt(
+                run.ledgerId(),
+                run.logIndex(),
+                NO_RUN,
+                run.key(),
+                "",
+                false,
+                run.admittedAtMillis(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                "",
+                RunProfile.UNRECORDED,
+                Retention.RETIRED);
+        S3Address address = layout.manifest(run.key());
+        if (objects.isFree(address)) {
+            var _ = store.create(address, Manifest.marker(none).bytes());
+        }
+    }
+
+    /** Its version. The first look gets past a locked manifest, and the second shows that the version is the placeholder's. */
+    private Optional<String> placeholderAt(S3Address address) {
+        return readAny(address, false)
+                .filter(S3Warehouse::isPlaceholder)
+                .flatMap(_ -> store.head(address))
+                .filter(_ -> readAny(address, false)
+                        .filter(S3Warehouse::isPlaceholder)
+                        .isPresent())
+                .map(found -> found.version());
+    }
+
+    private static boolean isPlaceholder(Manifest found) {
+        return found.isMarker() && found.receipt().runId().equals(NO_RUN);
+    }
+
+    @Override
     public boolean bar(Receipt receipt) {
         S3Address address = layout.manifest(receipt.key());
+        placeholderAt(address)
+                .ifPresent(version -> store.replace(
+                        address,
+                        version,
+                        Manifest.marker(receipt.withoutNumbers()).bytes()));
         if (readAny(address, false).isEmpty()) {
             var _ = store.create(
                     address, Manifest.marker(receipt.withoutNumbers()).bytes());

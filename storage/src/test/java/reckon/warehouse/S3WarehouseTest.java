@@ -242,6 +242,33 @@ class S3WarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void noManifestNamesLostFilesWhileTheirRunIsMadeAgain() throws IOException {
+        Publication lost = stageRun("run-1", "night");
+        lost.files().forEach(file -> store.delete(S3Address.parse(file.location())));
+        warehouse().holdPlace(lost.receipt());
+
+        var _ = store.create(layout.manifest("night"), new Manifest(lost.receipt(), lost.files()).bytes());
+        assertThat(warehouse().find("night")).isEmpty();
+        assertThatThrownBy(() -> warehouse().publish(lost)).hasMessageContaining("has lost staged files");
+        assertThat(warehouse().receipts()).isEmpty();
+        assertThat(warehouse().isBarred(lost.receipt())).isFalse();
+
+        warehouse().publish(stageRun("run-1", "night"));
+        warehouse().holdPlace(lost.receipt());
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void aRunThatCouldNotBeMadeAgainIsBarredOverItsPlaceholder() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        warehouse().holdPlace(run.receipt());
+
+        assertThat(warehouse().bar(run.receipt())).isTrue();
+        assertThat(warehouse().isBarred(run.receipt())).isTrue();
+        assertThatThrownBy(() -> warehouse().publish(run)).hasMessageContaining("given up");
+    }
+
+    @Test
     void copyAtAnotherAddressIsReadFromThereAndItsManifestsSaySo() throws IOException {
         warehouse().publish(stageRun("run-1", "night"));
         Publication committed = stageRun("run-2", "next");
