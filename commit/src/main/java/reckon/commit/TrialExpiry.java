@@ -1,6 +1,9 @@
 package reckon.commit;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import reckon.commit.Later.Done;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -13,14 +16,16 @@ import reckon.plan.Trials;
 final class TrialExpiry {
     private final Term term;
     private Later<Done> underWay = Later.done();
+    /** In the order in which this leader saw them end. */
+    private final List<String> endedIds = new ArrayList<>();
 
     TrialExpiry(Term term) {
         this.term = term;
     }
 
     void expireWhatIsDue() {
-        List<Run> ended =
-                Lists.filter(term.read(LedgerView::trials), run -> !run.state().isUndecided());
+        List<Run> ended = inOrderOfEnds(
+                Lists.filter(term.read(LedgerView::trials), run -> !run.state().isUndecided()));
         // Comparisons are counted apart, so that none displaces the trial that it compares.
         List<Run> due = Lists.grouped(ended, run -> run.key().startsWith(Comparisons.KEY_PREFIX)).stream()
                 .flatMap(alike -> alike.stream()
@@ -31,5 +36,18 @@ final class TrialExpiry {
             underWay = Later.each(due, run -> term.apply(new Command.Expire(run.id())));
             term.detach(underWay);
         }
+    }
+
+    /** The ledger has the time of the end only for a trial that succeeded. */
+    private List<Run> inOrderOfEnds(List<Run> ended) {
+        endedIds.retainAll(Lists.map(ended, Run::id));
+        ended.stream()
+                .filter(run -> !endedIds.contains(run.id()))
+                .sorted(Comparator.comparingLong(
+                        run -> Objects.requireNonNull(run.terms().trial()).expiresAtMillis()))
+                .forEach(run -> endedIds.add(run.id()));
+        return ended.stream()
+                .sorted(Comparator.comparingInt(run -> endedIds.indexOf(run.id())))
+                .toList();
     }
 }

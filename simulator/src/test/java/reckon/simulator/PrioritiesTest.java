@@ -79,6 +79,21 @@ class PrioritiesTest {
         assertThat(simulation.consensus.view().runs()).isEmpty();
     }
 
+    @Test
+    void aSlowTrialIsTheLatestWhenItEnds() {
+        Simulation simulation = cluster(1, 4);
+        Terms trial = Terms.NORMAL.asTrialAt(0, null);
+        simulation.submit(twoStages(1, 30), false, TaskModel.SERIES, trial);
+        simulation.events.runUntil(() -> !simulation.consensus.view().trials().isEmpty(), 5);
+        String slow = simulation.consensus.view().trials().getFirst().id();
+        for (int later = 0; later < Trials.MOST_KEPT; later++) {
+            simulation.submit(twoStages(1, 0.01), false, TaskModel.SERIES, trial);
+        }
+        assertThat(simulation.finish(300)).isTrue();
+        simulation.events.runUntil(() -> false, 5);
+        assertThat(simulation.store.staging).hasSize(Trials.MOST_KEPT).containsKey(slow);
+    }
+
     private static Simulation cluster(int machines, int slots) {
         return new Simulation(ClusterModel.of(machines, 1, slots), 1);
     }
