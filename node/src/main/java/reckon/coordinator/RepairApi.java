@@ -90,7 +90,15 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
     private Map<String, Boolean> replace(Replacement change) {
         services.majority().apply(new Command.NoOp());
         Member fresh = CoordinatorConfig.member(change.newId(), Address.parse(change.address()));
-        Map<String, Boolean> done = await(services.majority().ledger().replace(change.oldId(), fresh));
+        long term = services.majority().ledger().leadingTerm();
+        Map<String, Boolean> done;
+        try {
+            done = await(services.majority().ledger().replace(change.oldId(), fresh));
+        } catch (ReckonException e) {
+            // If the leadership has passed meanwhile, the client asks the next leader.
+            services.majority().requireTerm(term);
+            throw e;
+        }
         // Workers that hear nothing now are told when they next probe.
         leadership
                 .get()

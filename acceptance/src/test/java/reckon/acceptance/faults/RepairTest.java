@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -100,6 +104,47 @@ class RepairTest {
     private static void destroy(Trial trial, Node coordinator) {
         trial.faults.wipe(List.of(coordinator));
         trial.cluster.coordinators.remove(coordinator);
+    }
+
+    @Test
+    void aReplacementGoesOnAtTheNextLeader() throws IOException {
+        try (Trial trial = new Trial("replace-across-leaders")) {
+            Cluster cluster = trial.cluster;
+            trial.start(1, 1);
+            Node leader = cluster.leader();
+            Node old = cluster.followersOf(leader).getFirst();
+            List<Integer> members = Stream.of(1, 2, 3, 4)
+                    .filter(number -> !old.id.equals("c" + number))
+                    .toList();
+            Node fresh = cluster.addCoordinator(4, members);
+            Map<String, String> change = Map.of(
+                    "old_id",
+                    old.id,
+                    "new_id",
+                    fresh.id,
+                    "address",
+                    cluster.endpoint(fresh).address().toString());
+            IntSupplier answer = () -> Uncheck.get(() -> cluster.endpoint(leader)
+                            .call("/v1/coordinators/replace?wait=1&ticket=one", change, Wait.LIMIT))
+                    .status();
+            // It waits for the new coordinator, which does not run yet.
+            assertThat(answer.getAsInt()).isIn(202, 307, 503);
+            leader.pause();
+            Wait.until("another leads", () -> cluster.currentLeader().isPresent());
+            leader.resume();
+            fresh.start();
+
+            assertThat(IntStream.generate(answer)
+                            .filter(status -> status != 202)
+                            .findFirst()
+                            .orElseThrow())
+                    .isIn(200, 307, 503);
+            assertThat(cluster.client(Wait.LIMIT)
+                            .post("/v1/coordinators/replace", change)
+                            .path("done")
+                            .asBoolean())
+                    .isTrue();
+        }
     }
 
     private static void replace(Trial trial, String oldId, int number, List<Integer> members) {
