@@ -140,6 +140,9 @@ public final class Custody {
         // A leader that was deposed would take its successor's entries for its own, and its runs for unknown ones.
         return taken.then(survey -> term.confirm()
                         .then(_ -> Later.each(survey.entriesOfThisEpoch(), this::finishVoiding))
+                        .then(_ -> Later.each(
+                                term.read(survey::revivedTokens),
+                                token -> term.require(new Command.Revoke(token.name()))))
                         .then(_ -> learnFrom(survey)))
                 .run(found -> {
                     if (!(found instanceof Standing.Unseen)) {

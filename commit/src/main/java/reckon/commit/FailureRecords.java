@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import reckon.commit.Later.Done;
 import reckon.ledger.Run;
+import reckon.ledger.Token;
 import reckon.plan.ReckonException;
 
-/** Gives each run that was admitted and has failed its record in the warehouse, where it outlasts the ledger. */
+/** Gives each admitted run that has failed, and each revoked token, a record in the warehouse, which outlasts the ledger. */
 final class FailureRecords {
     private static final Duration RETRY = Duration.ofSeconds(1);
 
@@ -33,9 +35,12 @@ final class FailureRecords {
         if (!custody.isInStep()) {
             return;
         }
-        List<String> due = term.read(view -> view.failed().reversed().stream()
-                .filter(run -> isNeededFor(run) && !custody.recordedFailures().contains(run.id()))
-                .map(Run::id)
+        List<String> due = term.read(view -> Stream.concat(
+                        view.tokens().stream().filter(Token::revoked).map(Token::recordId),
+                        view.failed().reversed().stream()
+                                .filter(FailureRecords::isNeededFor)
+                                .map(Run::id))
+                .filter(id -> !custody.recordedFailures().contains(id))
                 .limit(AT_ONCE)
                 .toList());
         for (String runId : due) {

@@ -20,9 +20,9 @@ import reckon.warehouse.Logbook;
 public record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered) {
     public static final RecordedNumbers NONE = new RecordedNumbers(Collections.emptySortedMap(), Set.of());
 
-    /** Whether the run, if it has numbers, would outlast the loss of the ledger. */
+    /** Whether the run's commit would outlast the loss of the ledger. */
     public boolean has(Run run) {
-        return run.state() != Run.State.COMMITTED || run.result().drawn().isEmpty() || entered.contains(run.id());
+        return run.state() != Run.State.COMMITTED || entered.contains(run.id());
     }
 
     public RecordedNumbers and(Logbook.Entry entry) {

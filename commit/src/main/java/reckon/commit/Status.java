@@ -6,6 +6,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.ledger.Token;
 
 /**
  * What a {@link Committer} knows at one moment. It never changes, so any thread may read it.
@@ -62,6 +63,10 @@ public record Status(
     /** Why committed runs do not become visible. */
     public Optional<String> obstacle(LedgerView view) {
         return problem().or(() -> Optional.ofNullable(lost).flatMap(files -> files.obstacle(view)));
+    }
+
+    public boolean owesRecordOf(Token revoked) {
+        return !recordedFailures.contains(revoked.recordId());
     }
 
     public boolean owesRecordOf(Run run) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.ledger.Token;
 import reckon.plan.Lists;
 import reckon.plan.Receipt;
 import reckon.plan.WarehouseMark;
@@ -132,7 +133,12 @@ public record Survey(
 
     /** Whether the warehouse shows that the ledger has missed nothing. */
     boolean findsLedgerCurrent(LedgerView view) {
-        return unseen().isEmpty() && !isOutdated(view);
+        return unseen().isEmpty() && !isOutdated(view) && revivedTokens(view).isEmpty();
+    }
+
+    /** Those whose revocation the warehouse has, and the ledger has lost. */
+    List<Token> revivedTokens(LedgerView view) {
+        return Lists.filter(view.tokens(), token -> !token.revoked() && failures.contains(token.recordId()));
     }
 
     /** Whether the warehouse shows that the ledger has missed something. A run alone may have been copied there by mistake. */

@@ -7,6 +7,11 @@ import reckon.plan.TokenRole;
  * one token for good.
  */
 public record Token(String name, TokenRole role, String sha256, long createdAtMillis, boolean revoked) {
+    /** Under this id the warehouse records its revocation, as it does the failure of a run. */
+    public String recordId() {
+        return "token-" + name + "-" + createdAtMillis;
+    }
+
     Token asRevoked() {
         return new Token(name, role, sha256, createdAtMillis, true);
     }

@@ -293,6 +293,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 : majority.read(view -> view.unfailedRun(key))
                         .filter(found -> !found.state().isUndecided());
         run.ifPresent(leader.publisher()::requireRecordOf);
+        run.ifPresent(leader.views()::requireCommitRecorded);
         return run.map(leader.views()::status)
                 .or(() -> waiting.stream()
                         .filter(ticket -> majority.read(view -> view.isCancelled(ticket.id)))

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import reckon.api.NotLeaderException;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.Admission;
@@ -16,6 +17,7 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.ledger.Command;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
@@ -52,13 +54,44 @@ record RunViews(
         return status(run, publisher.awaitNumbersOf(run));
     }
 
+    /** A commit that only the ledger has could be lost with it, so its client asks again. Blocks for a moment. */
+    void requireCommitRecorded(Run run) {
+        if (shownState(run, publisher.awaitNumbersOf(run)) != run.state()) {
+            throw new NotLeaderException(
+                    "the outcome of run '%s' is unknown, since it waits for %s".formatted(run.key(), awaitedRecord()),
+                    null);
+        }
+    }
+
+    private String awaitedRecord() {
+        return "the warehouse to record its commit"
+                + publisher.problem().map(": "::concat).orElse("");
+    }
+
+    /**
+     * A commit is told only once the logbook has it. The ledger first notes that it is told, so that a later leader which
+     * cannot read the logbook does not take it back.
+     */
+    private Run.State shownState(Run run, boolean isRecorded) {
+        String note = "recorded " + run.id();
+        if (run.state() != Run.State.COMMITTED
+                || services.majority().read(view -> view.remembered(note)).isPresent()) {
+            return run.state();
+        }
+        if (!isRecorded) {
+            return Run.State.RUNNING;
+        }
+        services.majority().apply(new Command.Remember(note, ""));
+        return Run.State.COMMITTED;
+    }
+
     RunStatus status(Run run, boolean isRecorded) {
-        Run.State state = run.state();
+        Run.State state = shownState(run, isRecorded);
         Optional<Terms.Trial> trial = Optional.ofNullable(run.terms().trial());
         Optional<String> damage = services.majority().read(view -> RunChecks.knownDamageOf(run, view));
         boolean isMissing = publisher.missingRuns().contains(run) || damage.isPresent();
         Optional<SchedulerHost.Progress> progress =
-                state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
+                run.state() == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
         SortedMap<String, RunStatus.Numbers> series = new TreeMap<>();
         run.result()
                 .drawn()
@@ -68,13 +101,10 @@ record RunViews(
                 run.key(),
                 run.id(),
                 isMissing ? "missing" : state.name().toLowerCase(Locale.ROOT),
-                state.isCommitted() || state == Run.State.TRIED
+                run.state().isCommitted() || state == Run.State.TRIED
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
-                isRecorded
-                        ? waitingFor(run, state, progress)
-                        : "the warehouse to record its numbers"
-                                + publisher.problem().map(": "::concat).orElse(""),
+                state == run.state() ? waitingFor(run, state, progress) : awaitedRecord(),
                 isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
@@ -88,7 +118,7 @@ record RunViews(
                                 .plusMillis((long) (1000 * known.secondsLeft()))
                                 .toString())
                         .orElse(null),
-                state == Run.State.COMMITTED ? new TreeMap<>() : series,
+                run.state() == Run.State.COMMITTED ? new TreeMap<>() : series,
                 run.rounds(),
                 run.logEntries(),
                 run.profile().replaces(),

@@ -97,6 +97,7 @@ record TokenApi(Majority majority, Supplier<Leadership> leadership) implements M
                     "The cluster's own token cannot be revoked. Write another into `token` in the credentials of coordinators and clients, and restart the coordinators.");
         }
         majority.require(new Command.Revoke(name));
+        named(name).ifPresent(leadership.get().publisher()::requireRecordOf);
         return named(name).map(token -> Shown.of(token, null));
     }
 

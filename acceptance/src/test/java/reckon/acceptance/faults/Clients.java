@@ -64,6 +64,10 @@ final class Clients implements AutoCloseable {
         }
 
         /** As its client last heard, or empty before the first answer. */
+        boolean isWithheld() {
+            return Event.Run.of(latest).isWithheld();
+        }
+
         String state() {
             return latest.path("state").asString("");
         }

@@ -48,7 +48,7 @@ sealed interface Event {
             return new Run(
                     run.path("key").asString(),
                     run.path("run_id").asString(),
-                    run.path("waiting_for").asString("").startsWith("the warehouse to record its numbers")
+                    run.path("waiting_for").asString("").startsWith("the warehouse to record its commit")
                             ? WITHHELD
                             : run.path("state").asString(),
                     series,

@@ -26,6 +26,8 @@ class FormerLeadersLogTest {
     private static final String ENDLESS =
             "CREATE TABLE t AS SELECT next_number(max(hash(range))::VARCHAR, 1) AS no FROM range(1000000000000000);";
 
+    private static final String UNRECORDED = "the warehouse to record its commit";
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
@@ -68,7 +70,7 @@ class FormerLeadersLogTest {
             JsonNode monday = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
             Path entry = blockSecondCommit(cluster);
             Clients.Submission submission = trial.submit(Job.of("night", Pipeline.RECEIPTS));
-            Wait.until("the run is committed", () -> submission.state().equals("committed"));
+            Wait.until("the run is committed", () -> submission.state().equals("running") && submission.isWithheld());
             String committed = submission.runId();
             List<Node> followers = cluster.followersOf(cluster.leader());
             new Operator(trial).recoverAfter(() -> {
@@ -97,7 +99,14 @@ class FormerLeadersLogTest {
             Path entry = blockSecondCommit(cluster);
             Client client = cluster.client(Wait.LIMIT);
             client.post("/v1/runs", Job.of("night", Pipeline.RECEIPTS).request(trial.input));
-            Wait.until("the run is committed", () -> stateOfNight(client).equals("committed"));
+            Wait.until(
+                    "the run is committed",
+                    () -> client.get("/v1/runs/night")
+                            .orElseThrow()
+                            .path("waiting_for")
+                            .asString("")
+                            .startsWith(UNRECORDED));
+            assertThat(stateOfNight(client)).isEqualTo("running");
             List<Node> followers = cluster.followersOf(cluster.leader());
             trial.faults.kill(cluster.coordinators);
             trial.faults.wipe(followers);
@@ -145,7 +154,7 @@ class FormerLeadersLogTest {
                 .post("/v1/runs/endless/cancel", Map.of())
                 .path("run_id")
                 .asString();
-        cluster.awaitRun("night", "state", "committed");
+        cluster.awaitRun("night", "waiting_for", UNRECORDED);
         cluster.coordinator.kill();
         Files.delete(entry);
         // A real successor would know of that cancellation.

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
+import reckon.client.NoMajorityException;
 import reckon.gate.GateMessage;
 import reckon.gate.WorkerGate;
 import reckon.plan.WarehouseMark;
@@ -162,8 +165,11 @@ class WarehouseIdentityTest {
             Path next = Files.createSymbolicLink(
                     warehouse.resolve(".reckon/log-" + id + "-0000000004.json"), folder.resolve("nothing"));
             cluster.submit("tuesday", "INV");
-            assertThat(cluster.awaitRun("tuesday", "state", "committed").path("series"))
-                    .isEmpty();
+            JsonNode unrecorded = cluster.awaitRun("tuesday", "waiting_for", "the warehouse to record its commit");
+            assertThat(unrecorded.path("series")).isEmpty();
+            assertThat(unrecorded.path("state").asString()).isEqualTo("running");
+            assertThatThrownBy(() -> cluster.client(Duration.ofSeconds(5)).post("/v1/runs/tuesday/cancel", Map.of()))
+                    .isInstanceOf(NoMajorityException.class);
             assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(2);
             assertThat(cluster.call("series", "start", "INV", 9).expect(2).err())
                     .contains("'INV' already exists, at 2")
@@ -176,6 +182,21 @@ class WarehouseIdentityTest {
             assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
             cluster.awaitEnd("wednesday");
             assertThat(cluster.status().path("series").toString()).isEqualTo("{\"INV\":4,\"NEW\":2}");
+        }
+    }
+
+    @Test
+    void coordinatorsThatAreSetUpAfreshOnAnUnmountedWarehouseDoNotStartAtOne() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost lost = Outpost.on(folder.resolve("lost"), warehouse)) {
+            lost.bill("monday", "INV");
+        }
+        Files.move(warehouse, folder.resolve("unmounted"));
+        try (Outpost fresh = Outpost.on(folder.resolve("fresh"), warehouse)) {
+            long first = fresh.bill("tuesday", "INV");
+            ExpectedToFail.because(
+                    "`coordinator init` founds a new cluster, and nothing shows that there was one",
+                    () -> assertThat(first).isNotEqualTo(1));
         }
     }
 

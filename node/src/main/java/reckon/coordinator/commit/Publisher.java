@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.NotLeaderException;
@@ -27,6 +28,7 @@ import reckon.coordinator.custody.Housekeeping;
 import reckon.coordinator.custody.MissingRuns;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.ledger.Token;
 import reckon.plan.Receipt;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
@@ -138,12 +140,20 @@ public final class Publisher implements AutoCloseable {
 
     /** A cancellation that only the ledger has could be lost with it, so its client asks again. Blocks for a moment. */
     public void requireRecordOf(Run cancelled) {
-        var _ = changes.await(LONGEST_RECORD, () -> !status().owesRecordOf(cancelled) || isClosed());
-        if (status().owesRecordOf(cancelled)) {
+        requireRecord("run '" + cancelled.key() + "' is stopped", status -> status.owesRecordOf(cancelled));
+    }
+
+    /** Likewise. */
+    public void requireRecordOf(Token revoked) {
+        requireRecord("the token '" + revoked.name() + "' is revoked", status -> status.owesRecordOf(revoked));
+    }
+
+    private void requireRecord(String outcome, Predicate<Status> isOwed) {
+        var _ = changes.await(LONGEST_RECORD, () -> !isOwed.test(status()) || isClosed());
+        if (isOwed.test(status())) {
             throw new NotLeaderException(
-                    "run '%s' is stopped, but that is final only once the warehouse has recorded it%s"
-                            .formatted(
-                                    cancelled.key(), problem().map(": "::concat).orElse("")),
+                    outcome + ", but that is final only once the warehouse has recorded it"
+                            + problem().map(": "::concat).orElse(""),
                     null);
         }
     }
