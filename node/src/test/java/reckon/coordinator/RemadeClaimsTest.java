@@ -32,7 +32,7 @@ import reckon.warehouse.Warehouse;
 @Execution(ExecutionMode.CONCURRENT)
 class RemadeClaimsTest {
     private static final Claims IDS = new Claims("ids", List.of(new KeyColumn("id", Type.BIGINT)), null, null, 0);
-    private static final RunProfile PROFILE = new RunProfile(
+    static final RunProfile PROFILE = new RunProfile(
             true,
             List.of("bills"),
             List.of(),

@@ -3,6 +3,10 @@ package reckon.acceptance.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -11,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reckon.acceptance.cluster.Reckon;
@@ -23,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The smallest cluster of real processes: one coordinator and its workers, on a warehouse that a test chooses. */
 final class Outpost implements AutoCloseable {
-    private static final String BILL = """
+    static final String BILL = """
             CREATE TABLE bills AS SELECT next_number(getvariable('series'), row_number() OVER (ORDER BY item)) AS no, item
             FROM read_csv(getvariable('file'));
             CREATE UNIQUE INDEX billed_items ON bills (item);
@@ -109,6 +114,37 @@ final class Outpost implements AutoCloseable {
 
     Client client(Duration patience) {
         return new Client(List.of(Address.parse(address)), credentials, patience);
+    }
+
+    /** Asks until it is answered, always with this ticket. */
+    JsonNode post(String path, String ticket, Object body) {
+        HttpResponse<String> answer = insist(
+                credentials.token(),
+                HttpRequest.newBuilder(URI.create("http://" + address + path + "?ticket=" + ticket))
+                        .POST(HttpRequest.BodyPublishers.ofString(ApiJson.MAPPER.writeValueAsString(body))));
+        assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+        return ApiJson.MAPPER.readTree(answer.body());
+    }
+
+    /** The HTTP status that the holder of a token gets. */
+    int answerTo(String token) {
+        return insist(token, HttpRequest.newBuilder(URI.create("http://" + address + "/v1/token")))
+                .statusCode();
+    }
+
+    private static HttpResponse<String> insist(String token, HttpRequest.Builder request) {
+        HttpRequest signed = request.header("Authorization", "Bearer " + token).build();
+        AtomicReference<HttpResponse<String>> answer = new AtomicReference<>();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            Wait.until(signed + " is answered", () -> {
+                Wait.millis(50);
+                answer.set(http.sendAsync(signed, HttpResponse.BodyHandlers.ofString())
+                        .exceptionally(_ -> null)
+                        .join());
+                return answer.get() != null && answer.get().statusCode() != 503;
+            });
+        }
+        return answer.get();
     }
 
     Reckon.Result call(Object... arguments) {

@@ -1,0 +1,121 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.client.NoMajorityException;
+import tools.jackson.databind.JsonNode;
+
+/** An answer stands at a coordinator that remembers nothing but its disk, or an old copy of that. */
+class RepeatedRequestsTest {
+    private static final String ENDLESS =
+            "CREATE TABLE t AS SELECT max(hash(range)) AS n FROM range(1000000000000000);";
+    private static final String FORGET = "/v1/indexes/billed_items/forget";
+    private static final String DROP = "/v1/namespaces/billing/drop";
+    private static final String CANCEL = "/v1/runs/endless/cancel";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void aRepeatGetsItsFirstAnswerAndLeavesLaterWorkAlone() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
+            cluster.bill("monday", "INV");
+            cluster.client().post("/v1/namespaces/billing", Map.of("pattern", "*day"));
+            cluster.submit("endless", ENDLESS, Map.of());
+            JsonNode cancelled = cluster.post(CANCEL, "one", Map.of());
+            JsonNode forgotten = cluster.post(FORGET, "two", Map.of("all", true));
+            JsonNode dropped = cluster.post(DROP, "three", Map.of());
+            cluster.bill("tuesday", "INV");
+            cluster.submit("endless", ENDLESS, Map.of());
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+
+            assertThat(cluster.post(FORGET, "two", Map.of("all", true))).isEqualTo(forgotten);
+            assertThat(cluster.post(DROP, "three", Map.of())).isEqualTo(dropped);
+            assertThat(cluster.post(CANCEL, "one", Map.of()).path("run_id")).isEqualTo(cancelled.path("run_id"));
+
+            assertThat(cluster.client()
+                            .get("/v1/runs/endless")
+                            .orElseThrow()
+                            .path("state")
+                            .asString())
+                    .isEqualTo("running");
+            assertThat(cluster.post(FORGET, "four", Map.of("all", true))
+                            .path("forgotten")
+                            .toString())
+                    .contains("tuesday");
+        }
+    }
+
+    @Test
+    void aCancellationIsConfirmedOnlyOnceTheWarehouseHasIt() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
+            String id =
+                    cluster.submit("endless", ENDLESS, Map.of()).path("run_id").asString();
+            // Every record is drafted there.
+            Path staging = folder.resolve("warehouse.staging");
+            Wait.until("the staging is a file", () -> {
+                FileUtils.deleteQuietly(staging.toFile());
+                return Uncheck.get(staging.toFile()::createNewFile);
+            });
+
+            assertThatThrownBy(() -> cluster.client(Duration.ofSeconds(5)).post(CANCEL, Map.of()))
+                    .isInstanceOf(NoMajorityException.class);
+
+            Files.delete(staging);
+            assertThat(cluster.client().post(CANCEL, Map.of()).path("error").asString())
+                    .isEqualTo("Cancelled");
+            assertThat(folder.resolve("warehouse/.reckon/failed-" + id)).exists();
+        }
+    }
+
+    @Test
+    void aRevokedTokenStaysSoOnARestoredDisk() throws IOException {
+        try (Outpost cluster = new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of())) {
+            String leaked = createToken(cluster, "leaked");
+            String sound = createToken(cluster, "sound");
+            cluster.coordinator.kill();
+            FileUtils.copyDirectory(
+                    folder.resolve("nodes/c1").toFile(),
+                    folder.resolve("backup").toFile());
+            cluster.coordinator.start();
+            cluster.client().post("/v1/tokens/leaked/revoke", Map.of());
+
+            restore(cluster);
+            assertThat(cluster.answerTo(leaked)).isEqualTo(401);
+            assertThat(cluster.answerTo(sound)).isEqualTo(200);
+
+            cluster.call("series", "start", "INV", 5).expect(0);
+            restore(cluster);
+            cluster.client().post("/v1/coordinators/catch-up", Map.of());
+            assertThat(cluster.answerTo(leaked)).isEqualTo(401);
+        }
+    }
+
+    private static String createToken(Outpost cluster, String name) {
+        return cluster.client()
+                .post("/v1/tokens/" + name, Map.of("role", "reader"))
+                .path("token")
+                .asString();
+    }
+
+    private void restore(Outpost cluster) throws IOException {
+        cluster.coordinator.kill();
+        FileUtils.deleteDirectory(folder.resolve("nodes/c1").toFile());
+        FileUtils.copyDirectory(
+                folder.resolve("backup").toFile(), folder.resolve("nodes/c1").toFile());
+        cluster.coordinator.start();
+    }
+}
