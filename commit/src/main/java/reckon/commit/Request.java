@@ -51,6 +51,8 @@ public sealed interface Request<T> {
 
     record PlacesBeyond(List<String> keys) implements Request<Contents> {}
 
+    record RetiredBeyond(List<String> keys) implements Request<Contents> {}
+
     /** The keys of the published runs that the contents lack, oldest first. */
     record MissingRuns(List<Run> runs, Contents contents) implements Request<List<String>> {}
 

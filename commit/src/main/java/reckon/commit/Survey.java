@@ -12,6 +12,7 @@ import reckon.ledger.Run;
 import reckon.ledger.Token;
 import reckon.plan.Lists;
 import reckon.plan.Receipt;
+import reckon.plan.Retention;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
@@ -63,12 +64,19 @@ public record Survey(
     private static Later<Survey> take(Term term, boolean isWhole) {
         WarehouseMark known = term.read(LedgerView::warehouse).orElse(null);
         List<Run> runs = term.read(LedgerView::runs);
-        Request<Contents> request = isWhole ? new Request.ReadContents() : new Request.PlacesBeyond(keysTaken(runs));
+
         return term.ask(new Request.ReadLogbook(known))
-                .then(logbook -> term.ask(request)
+                .then(logbook -> (isWhole ? term.ask(new Request.ReadContents()) : contentsBeyond(runs, term))
                         .then(contents -> term.ask(new Request.ReadFailures())
                                 .map(failures -> new Found(logbook, contents, failures))))
                 .then(found -> complete(term, known, runs, isWhole, found));
+    }
+
+    /** A retirement has no entry in the logbook, so only its record shows that the ledger has lost it. */
+    private static Later<Contents> contentsBeyond(List<Run> runs, Term term) {
+        List<String> retired = keysTaken(Lists.filter(runs, run -> run.retention() != Retention.KEPT));
+        return term.ask(new Request.PlacesBeyond(keysTaken(runs)))
+                .then(places -> term.ask(new Request.RetiredBeyond(retired)).map(places::plus));
     }
 
     private static Later<Survey> complete(

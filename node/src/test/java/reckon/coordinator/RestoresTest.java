@@ -186,6 +186,25 @@ class RestoresTest {
         }
     }
 
+    @Test
+    void aLedgerWithALongHistoryNoticesThatItHasLostARetirement() throws Exception {
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), folder())) {
+            for (int night = 0; night < 70; night++) {
+                keeper.bill("night-" + night);
+            }
+        }
+        PathUtils.copyDirectory(root.resolve("ledger"), root.resolve("backup"));
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), folder())) {
+            keeper.retire("night-0");
+        }
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), folder())) {
+            assertThat(keeper.problem()).isEmpty();
+        }
+        try (Keeper restored = Keeper.resuming(root.resolve("backup"), folder())) {
+            assertThat(restored.problem()).contains("'night-0'", "coordinator recover");
+        }
+    }
+
     private record RoomForOneRun(Shelf shelf) implements Shelf {
         @Override
         public String address() {

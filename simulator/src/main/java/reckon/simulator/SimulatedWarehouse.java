@@ -17,6 +17,7 @@ import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
@@ -85,6 +86,12 @@ final class SimulatedWarehouse {
             case Request.ReadContents _ ->
                 new Contents(Lists.join(visibleBeyond(List.of()), List.copyOf(tombstonesByKey.values())), List.of());
             case Request.PlacesBeyond(var keys) -> new Contents(visibleBeyond(keys), List.of());
+            case Request.RetiredBeyond(var keys) ->
+                new Contents(
+                        tombstonesByKey.values().stream()
+                                .filter(run -> run.retention() == Retention.RETIRED && !keys.contains(run.key()))
+                                .toList(),
+                        List.of());
             case Request.MissingRuns among ->
                 Lists.map(
                         Lists.filter(among.runs(), run -> run.state() == Run.State.PUBLISHED && !shows(run.id())),

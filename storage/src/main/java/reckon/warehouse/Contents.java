@@ -51,7 +51,7 @@ public record Contents(List<Receipt> receipts, List<Damage> damaged) {
         return keys.stream().map(Names::encode).collect(Collectors.toSet());
     }
 
-    Contents plus(Contents later) {
+    public Contents plus(Contents later) {
         return new Contents(Lists.join(receipts, later.receipts), Lists.join(damaged, later.damaged));
     }
 

@@ -1,6 +1,8 @@
 package reckon.warehouse;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 
@@ -16,13 +18,18 @@ record Tombstones(Records records) {
     }
 
     Contents contents() {
-        return contentsOf(RETIRED).plus(contentsOf(VOID));
+        return retiredBeyond(List.of()).plus(contentsOf(VOID, Set.of()));
     }
 
-    private Contents contentsOf(String kind) {
+    Contents retiredBeyond(Collection<String> keys) {
+        return contentsOf(RETIRED, Contents.namesOf(keys));
+    }
+
+    private Contents contentsOf(String kind, Set<String> known) {
         List<String> keyNames = records.names(kind).stream()
                 .filter(name -> name.endsWith(SUFFIX))
                 .map(name -> name.substring(kind.length(), name.length() - SUFFIX.length()))
+                .filter(keyName -> !known.contains(keyName))
                 .toList();
         return Contents.read(keyNames, keyName -> {
             String name = kind + keyName + SUFFIX;

@@ -126,6 +126,11 @@ public interface Warehouse {
     /** The visible runs, but for those in the places of these keys. With all keys known it takes one listing. */
     Contents placesBeyond(Collection<String> keys);
 
+    /** Likewise the retired runs. */
+    default Contents retiredBeyond(Collection<String> keys) {
+        return new Tombstones(records()).retiredBeyond(keys);
+    }
+
     /** Every run that is visible, retired or void. */
     default Contents contents() {
         // In this order, since a tombstone is written before its run goes.

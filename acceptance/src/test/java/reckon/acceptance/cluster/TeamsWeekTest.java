@@ -123,6 +123,7 @@ class TeamsWeekTest {
                 "http://" + cluster.coordinator(false),
                 "RECKON_CREDENTIALS",
                 credentialsOf(token).toString());
+        Path memo = Files.writeString(credentialsOf(token).resolve("last-seen.json"), "{}");
         Function<String, Reckon.Result> task = sql -> {
             ProcessBuilder process = new ProcessBuilder(
                     python,
@@ -130,7 +131,8 @@ class TeamsWeekTest {
                     script,
                     cluster.pipeline(sql).toString(),
                     cluster.input().resolve("monday").toString(),
-                    "2027-01-04");
+                    "2027-01-04",
+                    memo.toString());
             process.environment().putAll(environment);
             return Reckon.call(process);
         };
@@ -141,7 +143,7 @@ class TeamsWeekTest {
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(task.apply(BILLS.formatted("kilos")).expect(0).out()).endsWith("night-2027-01-04\n");
         }
-        assertThat(cluster.status().at("/series/INV").asInt()).isEqualTo(3);
+        assertThat(memo).hasContent("{\"INV\": 3}"); assertThat(cluster.status().at("/series/INV").asInt()).isEqualTo(3);
     }
 
     private static void requireTheDiscount(JsonNode differences) {

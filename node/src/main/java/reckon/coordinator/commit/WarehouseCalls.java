@@ -30,6 +30,7 @@ record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) 
             case Request.Amend(var last, var batches) -> logbook.amend(last, batches);
             case Request.ReadContents _ -> warehouse.contents();
             case Request.PlacesBeyond(var keys) -> warehouse.placesBeyond(keys);
+            case Request.RetiredBeyond(var keys) -> warehouse.retiredBeyond(keys);
             case Request.MissingRuns(var runs, var contents) -> missing.compare(runs, contents, warehouse);
             case Request.ReadFailures _ -> new Failures(warehouse.records()).runIds();
             case Request.RecordFailure(var runId) -> done(() -> new Failures(warehouse.records()).add(runId));
