@@ -143,7 +143,8 @@ class TeamsWeekTest {
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(task.apply(BILLS.formatted("kilos")).expect(0).out()).endsWith("night-2027-01-04\n");
         }
-        assertThat(memo).hasContent("{\"INV\": 3}"); assertThat(cluster.status().at("/series/INV").asInt()).isEqualTo(3);
+        assertThat(memo).hasContent("{\"INV\": 3}");
+        assertThat(cluster.status().at("/series/INV").asInt()).isEqualTo(3);
     }
 
     private static void requireTheDiscount(JsonNode differences) {
