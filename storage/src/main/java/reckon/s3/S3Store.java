@@ -112,28 +112,13 @@ public final class S3Store {
         return pages(listing(bucket, prefix).startAfter(afterKey).build(), page -> objectsOf(bucket, page));
     }
 
-    /**
-     * One request for the objects whose keys start with the prefix.
-     *
-     * @param after only those that follow this key, unless it is empty. Their first page is short.
-     */
-    public Page page(String bucket, String prefix, String after, @Nullable String token) {
+    /** One request for the objects whose keys start with the prefix. */
+    public Page page(String bucket, String prefix, @Nullable String token) {
         ListObjectsV2Request request = listing(bucket, prefix)
-                .startAfter(after.isEmpty() || token != null ? null : after)
-                .maxKeys(after.isEmpty() || token != null ? null : SHORT_PAGE)
                 .continuationToken(token)
                 .build();
         ListObjectsV2Response page = ask(new S3Address(bucket, prefix), request);
         return new Page(objectsOf(bucket, page), page.isTruncated() ? page.nextContinuationToken() : null);
-    }
-
-    /** One request for the prefixes of the folders right below a prefix that follow a key. */
-    public List<String> foldersAfter(String bucket, String prefix, String key) {
-        ListObjectsV2Request request =
-                listing(bucket, prefix).delimiter("/").startAfter(key).build();
-        return ask(new S3Address(bucket, prefix), request).commonPrefixes().stream()
-                .map(CommonPrefix::prefix)
-                .toList();
     }
 
     /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */

@@ -1,5 +1,7 @@
 package reckon.input;
 
+import reckon.input.store.Glob;
+import reckon.plan.Lists;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -444,5 +446,18 @@ class BucketInputTest extends InputFixture {
         Store store = new BucketStore(s3, root.toString(), source.spec().published()).forOneThread();
         Selection selection = new Selection(Input.columns(source, names), List.of());
         return new Scanner(store, source, Input.pieces(source), selection, input.queries, true);
+    }
+
+    @Test
+    void aLongListingHasEveryFolderWhoseNameExtendsAnothers() {
+        List<String> depots = List.of("berlin", "berlin-ost", "bonn", "bremen", "essen", "hamburg", "kiel", "kiel-nord", "ulm", "ulm-west", "ulm2");
+        List<String> paths = IntStream.range(0, 5200).mapToObj(i -> "events/%s/x%d.csv".formatted(depots.get(i % depots.size()), i)).sorted().toList();
+        var _ = Parallel.map(paths, 8, path -> {
+            s3.put(root.resolve(path), new byte[1]);
+            return path;
+        });
+        List<String> listed = Lists.map(new BucketStore(s3, root.toString(), false).list(Glob.allOf(Input.spec("events/*/*.csv")), _ -> {}), Store.Entry::path);
+        assertThat(listed.size()).isEqualTo(paths.size());
+        assertThat(listed).isEqualTo(paths);
     }
 }

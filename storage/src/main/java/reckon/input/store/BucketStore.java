@@ -129,26 +129,17 @@ public final class BucketStore implements Store {
         }
     }
 
-    /** @param action is called by several threads */
+    /** It goes by tokens alone. Asked to start after a key, MinIO leaves out folders such as {@code kiel} beside {@code kiel-nord}. */
     private void forEach(String path, Consumer<Entry> action) {
-        String prefix = root.folderPrefix() + path;
-        KeyRanges.Pages pages = new KeyRanges.Pages() {
-            @Override
-            public S3Store.Page objects(String after, @Nullable String token) {
-                return s3.page(root.bucket(), prefix, after, token);
+        String token = null;
+        do {
+            S3Store.Page page = s3.page(root.bucket(), root.folderPrefix() + path, token);
+            for (S3Store.Listed object : page.objects()) {
+                String found = object.address().key().substring(root.folderPrefix().length());
+                action.accept(new Entry(found, object.bytes(), 0, object.version()));
             }
-
-            @Override
-            public List<String> folders(String above, String after) {
-                return s3.foldersAfter(root.bucket(), above, after);
-            }
-        };
-        new KeyRanges(prefix, pages, object -> {
-                    String found =
-                            object.address().key().substring(root.folderPrefix().length());
-                    action.accept(new Entry(found, object.bytes(), 0, object.version()));
-                })
-                .list();
+            token = page.next();
+        } while (token != null);
     }
 
     @Override
