@@ -1,5 +1,7 @@
 package reckon.coordinator.planning;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +29,12 @@ import reckon.sql.script.Wording;
 
 /**
  * Binds a pipeline so that folders such as {@code day=2020-01-01} are never listed if its filters rule them out. Filters
- * are known only after binding, which needs the columns. So it binds on those of one file, and pins the folders that
+ * are known only after binding, which needs the columns. So it binds on those of the first example that fits, and pins the folders that
  * pass. If their columns are others it binds again, and after any failure it starts anew with all folders.
  */
 public final class FolderPruning {
     private static final int SOURCES_AT_ONCE = 4;
+private static final int MOST_GUESSES = 16;
 
     public interface Binding {
         Pipeline bind(Consumer<List<SourceSpec>> foresee, Function<SourceSpec, Source> sources);
@@ -57,9 +60,7 @@ public final class FolderPruning {
     /** @param pin gives a source from the catalog */
     public Pipeline bind(Binding binding, Function<SourceSpec, Source> pin) {
         try {
-            Pipeline guessed = binding.bind(
-                    this::foresee,
-                    spec -> keyed.containsKey(spec) ? keyedOf(spec).example() : pin.apply(spec));
+            Pipeline guessed = guess(binding, pin);
             if (keyed.isEmpty()) {
                 return guessed;
             }
@@ -85,6 +86,53 @@ public final class FolderPruning {
         return binding.bind(_ -> {}, pin);
     }
 
+    /** A folder that the filters rule out may have other columns, so other examples are tried after a failure. */
+    private Pipeline guess(Binding binding, Function<SourceSpec, Source> pin) {
+        Function<SourceSpec, Source> sources = spec -> keyed.containsKey(spec) ? keyedOf(spec).example() : pin.apply(spec);
+        try {
+            return binding.bind(this::foresee, sources);
+        } catch (ReckonException first) {
+            for (List<Keyed> choice : first.kind().isTransient() ? List.<List<Keyed>>of() : otherChoices()) {
+                choice.forEach(each -> keyed.put(each.example().spec(), each));
+                Optional<Pipeline> bound = unlessRefused(() -> binding.bind(_ -> {}, sources));
+                if (bound.isPresent()) {
+                    return bound.get();
+                }
+            }
+            throw first;
+        }
+    }
+
+    /** Each has one example for every source. */
+    private List<List<Keyed>> otherChoices() {
+        List<List<Keyed>> choices = List.of(List.of());
+        for (Keyed own : keyed.values()) {
+            List<Source> examples = Stream.concat(Stream.of(own.example()), readable(own.example().spec(), own.folders().examples())).toList();
+            List<Keyed> unlike = Lists.map(Lists.grouped(examples, FolderPruning::columnsOf), alike -> new Keyed(own.folders(), alike.getFirst(), own.needed()));
+            choices = choices.stream()
+                    .flatMap(choice -> unlike.stream().map(each -> Lists.<Keyed>join(choice, List.of(each))))
+                    .limit(MOST_GUESSES)
+                    .toList();
+        }
+        return choices.subList(1, choices.size());
+    }
+
+    private Stream<Source> readable(SourceSpec spec, Stream<String> paths) {
+        return paths.flatMap(path -> unlessRefused(() -> catalog.example(spec, path)).stream());
+    }
+
+    /** A passing fault is thrown, since it must not decide which folders a run has. */
+    private static <T> Optional<T> unlessRefused(Supplier<T> work) {
+        try {
+            return Optional.of(work.get());
+        } catch (ReckonException e) {
+            if (e.kind().isTransient()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
     private Keyed keyedOf(SourceSpec spec) {
         return Objects.requireNonNull(keyed.get(spec));
     }
@@ -102,17 +150,12 @@ public final class FolderPruning {
     /** Empty unless it has folders of a key that the pipeline names. */
     private Optional<Keyed> look(SourceSpec spec) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
-        try {
-            return folders.lastFile().filter(this::hasNamedKey).map(last -> {
-                List<String> needed = catalog.earlierInput().get().stream()
-                        .filter(folders::matches)
-                        .sorted()
-                        .toList();
-                return new Keyed(folders, catalog.example(spec, needed.isEmpty() ? last : needed.getLast()), needed);
-            });
-        } catch (ReckonException pinningWillTell) {
-            return Optional.empty();
-        }
+        return unlessRefused(() -> folders.examples().findFirst().filter(this::hasNamedKey).flatMap(_ -> {
+            List<String> needed = catalog.earlierInput().get().stream().filter(folders::matches).sorted().toList();
+            return readable(spec, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
+                    .findFirst()
+                    .map(example -> new Keyed(folders, example, needed));
+        })).flatMap(found -> found);
     }
 
     private boolean hasNamedKey(String path) {
@@ -156,8 +199,10 @@ public final class FolderPruning {
     }
 
     static boolean haveEqualColumns(Source one, Source other) {
-        Function<Source, List<List<Object>>> columns =
-                source -> Lists.map(source.fields(), field -> List.of(field.name(), field.type()));
-        return columns.apply(one).equals(columns.apply(other));
+        return columnsOf(one).equals(columnsOf(other));
+    }
+
+    private static List<List<Object>> columnsOf(Source source) {
+        return Lists.map(source.fields(), field -> List.of(field.name(), field.type()));
     }
 }

@@ -87,6 +87,19 @@ class FolderPruningTest {
     }
 
     @Test
+    void tomorrowsFolderHasNoSayWhileItIsEmptyHalfWrittenOrOfOtherColumns() throws IOException, SQLException {
+        String query = "SELECT id FROM $e WHERE day = '2027-01-02'";
+        Path tomorrow = Files.createDirectories(input.resolve("e/day=2027-01-04/zone=a"));
+        assertThat(namesIn(pinned(query))).isEqualTo("2a 2b");
+        Files.writeString(tomorrow.resolve("4a.parquet"), "PAR1");
+        assertThat(namesIn(pinned(query))).isEqualTo("2a 2b");
+        for (int day = 10; day < 30; day++) {
+            write("day=2027-01-" + day + "/zone=a", day + "a", "1 AS renamed");
+        }
+        assertThat(namesIn(pinned(query))).isEqualTo("2a 2b");
+    }
+
+    @Test
     void aNullKeyStays() throws IOException, SQLException {
         write("day=2027-01-02/zone=NULL", "2n", "1 AS id");
         assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02' AND zone IS NULL")))

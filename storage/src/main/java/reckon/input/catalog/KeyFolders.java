@@ -1,5 +1,7 @@
 package reckon.input.catalog;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,6 +28,9 @@ public final class KeyFolders {
     private static final int MOST_LOOKED_INTO = 256;
 
     private static final int MOST_LEVELS = 8;
+
+ /** Of the folders within one, in search of a file. */
+ private static final int MOST_TRIED = 16;
 
     private final InputSite site;
     private final String root;
@@ -54,16 +59,24 @@ public final class KeyFolders {
                 && Glob.allOf(spec).getFirst().reachesFolders();
     }
 
-    /** A file of the last folder, which most likely has the newest columns. Empty if the source has no such folders. */
-    public Optional<String> lastFile() {
-        Level level = levelOf(glob.prefix());
-        for (int depth = 0; !level.folders().isEmpty() && depth < MOST_LEVELS; depth++) {
-            level = levelOf(level.folders().getLast());
-            if (level.file() != null) {
-                return Optional.of(level.file());
-            }
-        }
-        return Optional.empty();
+    /**
+     * A file each of a few folders, which are only listed when they are reached. They start with the last, which most likely has
+     * the newest columns, and go back to the first in growing steps. Empty if the source has no such folders.
+     */
+    public Stream<String> examples() {
+        List<String> folders = levelOf(glob.prefix()).folders().reversed();
+        return IntStream.concat(IntStream.iterate(0, back -> back < folders.size() - 1, back -> back + 1 + back / 2), IntStream.of(folders.size() - 1))
+                .filter(back -> back >= 0)
+                .mapToObj(back -> fileIn(folders.get(back), MOST_LEVELS))
+                .flatMap(Optional::stream);
+    }
+
+    private Optional<String> fileIn(String folder, int depth) {
+        Level level = levelOf(folder);
+        return level.folders().isEmpty() || depth == 1 ? Optional.ofNullable(level.file()) : level.folders().reversed().stream()
+                .limit(MOST_TRIED)
+                .flatMap(inner -> fileIn(inner, depth - 1).stream())
+                .findFirst();
     }
 
     public boolean matches(String path) {
