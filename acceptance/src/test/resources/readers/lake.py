@@ -3,7 +3,9 @@
 import json
 import sys
 import traceback
+from pathlib import Path
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.catalog import Catalog, load_catalog
 from pyiceberg.expressions import EqualTo
@@ -79,6 +81,32 @@ def add_with_default(name: str, column: str, kind: str, default: str) -> list[st
 
 def appended(table: str, since: str) -> list[str]:
     return shown(spark.read.option("start-snapshot-id", since).table(table).toArrow().to_pylist())
+
+
+def changes(table: str, options: dict[str, str]) -> list[str]:
+    return sorted(row.run_key for row in spark.read.options(**options).table(table).collect())
+
+
+def times(path: str, unit: str, as_int96: bool) -> list[str]:
+    """Two times without a zone, as pandas or Hive writes them."""
+    seen = pa.array([1799105400, 1799191800], pa.timestamp("s")).cast(pa.timestamp(unit))
+    pq.write_table(pa.table({"seen": seen}), path, use_deprecated_int96_timestamps=as_int96)
+    return []
+
+
+def append_unsigned(name: str, path: str, value: int) -> list[str]:
+    """As pyiceberg appends them to a table of an INT and a BIGINT."""
+    fields = [
+        pa.field(column, kind, metadata={"PARQUET:field_id": number})
+        for column, kind, number in [("a", pa.uint32(), "1"), ("b", pa.uint64(), "2")]
+    ]
+    pq.write_table(pa.table([[value], [value]], schema=pa.schema(fields)), path)
+    iceberg = spark._jvm.org.apache.iceberg
+    table = iceberg.spark.Spark3Util.loadIcebergTable(spark._jsparkSession, name)
+    file = iceberg.DataFiles.builder(table.spec()).withPath(path).withRecordCount(1)
+    file.withFileSizeInBytes(Path(path).stat().st_size)
+    table.newAppend().appendFile(file.build()).commit()
+    return []
 
 
 def scan(catalog: str, name: str, condition: str, tag: str) -> list[str]:

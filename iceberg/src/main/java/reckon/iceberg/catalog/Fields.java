@@ -134,12 +134,9 @@ final class Fields {
             if (fits(widest, use)) {
                 widest = use;
             } else if (!fits(use, widest)) {
-                throw RefusedTable.of(
-                        path,
-                        use.run,
-                        "is %s, but %s in run '%s', and Iceberg has no type that reads both"
-                                .formatted(use.type, widest.type, widest.run),
-                        "Cast it to " + widest.type);
+                // A cast to FLOAT would lose digits.
+                throw use.type.kind() == reckon.plan.Type.Kind.DOUBLE && widest.type.isFloatingPoint()
+                        ? misfit(path, widest, use) : misfit(path, use, widest);
             }
         }
         List<NestedField> fields = fieldsOf(node, path + ".", uses);
@@ -156,6 +153,12 @@ final class Fields {
                         fields.getLast().type());
             default -> ServedTypes.of(widest.type).orElseThrow();
         };
+    }
+
+    private static RefusedTable misfit(String path, Use use, Use kept) {
+        return RefusedTable.of(path, use.run,
+                "is %s, but %s in run '%s', and Iceberg has no type that reads both".formatted(use.type, kept.type, kept.run),
+                "Cast it to " + kept.type);
     }
 
     /** Iceberg lets a FLOAT widen, but pyiceberg rounds a filter's value to each file's type. */

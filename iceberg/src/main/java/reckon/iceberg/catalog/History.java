@@ -45,6 +45,11 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
     record Member(String id, String key, long addedBy, long removedBy, SortedMap<String, Part> parts) {
         static final long NEVER = Long.MAX_VALUE;
 
+        /** A snapshot without a parent adds all of its runs, since a reader of all changes starts there. */
+        long addedAsOf(Snapshot snapshot) {
+            return snapshot.parentId == null ? snapshot.id : addedBy;
+        }
+
         boolean isIn(Snapshot snapshot) {
             return addedBy <= snapshot.id && snapshot.id < removedBy;
         }

@@ -31,6 +31,7 @@ final class HistoryLog {
     private final Ledger ledger;
     private final Records versions;
     private final Records manifests;
+    private final OldArrays oldArrays;
     private volatile @Nullable Version cached;
 
     HistoryLog(Namespace namespace, Warehouse warehouse, String address, Ledger ledger) {
@@ -38,6 +39,7 @@ final class HistoryLog {
         this.warehouse = warehouse;
         this.address = address;
         this.ledger = ledger;
+        oldArrays = new OldArrays(warehouse, address);
         Records folder = warehouse.records().within("iceberg").within(namespace.folder());
         versions = folder.within("versions");
         manifests = folder.within("manifests");
@@ -47,12 +49,16 @@ final class HistoryLog {
         return namespace;
     }
 
+    OldArrays oldArrays() {
+ return oldArrays;
+ }
+
     Records manifests() {
         return manifests;
     }
 
     /** Its current snapshot is the ledger as it stood at some time during this call. */
-    History current() {
+    private History current() {
         History history = latest().history;
         return history.shows(ledger.now(namespace.path())) ? history : advance(NONE);
     }

@@ -54,11 +54,12 @@ final class Manifests {
         return snapshot.prefix() + "-list-" + UUID.nameUUIDFromBytes(table.getBytes(UTF_8)) + ".avro";
     }
 
-    static byte[] manifest(String key, long snapshotId, List<OutputFile> files) {
+    /** Its entries name no snapshot, and so take the one that each list gives. */
+    static byte[] manifest(String key, List<OutputFile> files) {
         PartitionData partition = new PartitionData(BY_RUN.partitionType());
         partition.set(0, key);
         InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
-        try (ManifestWriter<DataFile> writer = ManifestFiles.write(FORMAT_VERSION, BY_RUN, out, snapshotId)) {
+        try (ManifestWriter<DataFile> writer = ManifestFiles.write(FORMAT_VERSION, BY_RUN, out, null)) {
             for (OutputFile file : files) {
                 writer.add(DataFiles.builder(BY_RUN)
                         .withPath(uriOf(file.location()))
@@ -75,14 +76,14 @@ final class Manifests {
     }
 
     /** The library writes one only as a part of a commit, for which it draws the snapshot's id itself. */
-    static byte[] list(List<History.Share> shares, Records folder) {
+    static byte[] list(History.Snapshot snapshot, List<History.Share> shares, Records folder) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(LIST_ENTRY))) {
             writer.setCodec(CodecFactory.deflateCodec(1))
                     .setMeta("format-version", FORMAT_VERSION)
                     .create(LIST_ENTRY, out);
             for (History.Share share : shares) {
-                writer.append(entryOf(share.run(), share.part(), folder));
+                writer.append(entryOf(snapshot, share.run(), share.part(), folder));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -90,7 +91,7 @@ final class Manifests {
         return out.toByteArray();
     }
 
-    private static GenericRecord entryOf(History.Member run, History.Part part, Records folder) {
+    private static GenericRecord entryOf(History.Snapshot snapshot, History.Member run, History.Part part, Records folder) {
         ByteBuffer key = ByteBuffer.wrap(run.key().getBytes(UTF_8));
         return new GenericRecordBuilder(LIST_ENTRY)
                 .set(ManifestFile.PATH.name(), uriOf(folder.locationOf(part.manifest())))
@@ -99,7 +100,7 @@ final class Manifests {
                 .set(ManifestFile.MANIFEST_CONTENT.name(), 0)
                 .set(ManifestFile.SEQUENCE_NUMBER.name(), run.addedBy())
                 .set(ManifestFile.MIN_SEQUENCE_NUMBER.name(), run.addedBy())
-                .set(ManifestFile.SNAPSHOT_ID.name(), run.addedBy())
+                .set(ManifestFile.SNAPSHOT_ID.name(), run.addedAsOf(snapshot))
                 .set(ManifestFile.ADDED_FILES_COUNT.name(), part.files())
                 .set(ManifestFile.EXISTING_FILES_COUNT.name(), 0)
                 .set(ManifestFile.DELETED_FILES_COUNT.name(), 0)

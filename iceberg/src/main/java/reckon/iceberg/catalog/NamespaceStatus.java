@@ -20,12 +20,13 @@ public record NamespaceStatus(
         List<String> tables,
         SortedMap<String, String> refused,
         @Nullable String problem) {
-    static NamespaceStatus of(Namespace namespace, History history) {
+    static NamespaceStatus of(HistoryLog log, History history) {
+Namespace namespace = log.namespace();
         List<String> tables = new ArrayList<>();
         SortedMap<String, String> refused = new TreeMap<>();
         history.tables().forEach((table, spelling) -> {
             try {
-                var _ = new Fields(history, table).schemaOf(history.sharesOf(table, history.current()));
+                ServedTable.check(log, history, table);
                 tables.add(spelling);
             } catch (RefusedTable e) {
                 refused.put(spelling, e.reason());

@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -50,9 +51,20 @@ final class ServedTable {
         return new ServedTable(log, history, table).load();
     }
 
+    /** Throws {@link RefusedTable}, as loading it would. */
+    static void check(HistoryLog log, History history, String table) {
+        var _ = new ServedTable(log, history, table).schemaOf(history.sharesOf(table, history.current()));
+    }
+
+    private Schema schemaOf(List<History.Share> shares) {
+        Schema schema = fields.schemaOf(shares);
+        log.oldArrays().refuse(history, table, shares);
+        return schema;
+    }
+
     private ObjectNode load() {
         History.Snapshot current = history.current();
-        Schema schema = fields.schemaOf(history.sharesOf(table, current));
+        Schema schema = schemaOf(history.sharesOf(table, current));
         String identity = log.namespace().folder() + "/" + table;
         metadata.put("format-version", Manifests.FORMAT_VERSION)
                 .put(
@@ -94,7 +106,7 @@ final class ServedTable {
         List<History.Share> shares = history.sharesOf(table, snapshot);
         Schema schema;
         try {
-            schema = fields.schemaOf(shares);
+            schema = schemaOf(shares);
         } catch (RefusedTable e) {
             return false;
         }
@@ -110,11 +122,7 @@ final class ServedTable {
                 .put("schema-id", idOf(schema))
                 .put("manifest-list", listOf(snapshot))
                 .set("summary", summaryOf(snapshot, shares));
-        if (snapshot.parentId() != null) {
-            entry.put("parent-snapshot-id", snapshot.parentId());
-        } else if (snapshot.version() > 1) {
-            entry.put("parent-snapshot-id", EXPIRED);
-        }
+        entry.put("parent-snapshot-id", Objects.requireNonNullElse(snapshot.parentId(), EXPIRED));
         if (snapshot.tag() != null) {
             addRef(snapshot.tag(), "tag", snapshot);
         }
@@ -122,7 +130,7 @@ final class ServedTable {
     }
 
     private static ObjectNode summaryOf(History.Snapshot snapshot, List<History.Share> shares) {
-        List<History.Share> added = Lists.filter(shares, share -> share.run().addedBy() == snapshot.id());
+        List<History.Share> added = Lists.filter(shares, share -> share.run().addedAsOf(snapshot) == snapshot.id());
         return Json.TEXT
                 .createObjectNode()
                 .put("operation", snapshot.parentId() == null ? DataOperations.OVERWRITE : DataOperations.APPEND)

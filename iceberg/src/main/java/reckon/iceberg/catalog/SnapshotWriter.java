@@ -48,7 +48,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 AT_ONCE,
                 table -> folder.create(
                         Manifests.listName(after.current(), table),
-                        Manifests.list(after.sharesOf(table, after.current()), folder)));
+                        Manifests.list(after.current(), after.sharesOf(table, after.current()), folder)));
         return after;
     }
 
@@ -71,7 +71,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
         for (Table table : run.tables) {
             String folded = History.fold(table.layout.table());
             String name = Manifests.manifestName(prefix, run.id, folded);
-            byte[] manifest = Manifests.manifest(run.key, id, table.files);
+            byte[] manifest = Manifests.manifest(run.key, table.files);
             var _ = folder.create(name, manifest);
             parts.put(
                     folded,

@@ -32,6 +32,10 @@ public final class IcebergTables implements Tables {
     /** Without a catalog, a commit is the creation of the file with the next such name. */
     private static final Pattern SELF_COMMITTED = Pattern.compile("(?s).*/v[0-9]+(\\.gz)?\\.metadata\\.json");
 
+    static {
+ SnappyBlocks.register();
+ }
+
     private final Supplier<Optional<InputRecord>> earlierInput;
     private final Map<String, String> byName = new HashMap<>();
 

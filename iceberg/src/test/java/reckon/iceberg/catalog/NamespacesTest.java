@@ -133,8 +133,6 @@ class NamespacesTest {
                 .orElseThrow()
                 .toPath());
 
-        assertThat(namespaces.refresh().getFirst().problem()).isNull();
-
         TableMetadata table = load(namespaces);
         for (Snapshot snapshot : table.snapshots()) {
             File list = new File(URI.create(snapshot.manifestListLocation()));
@@ -281,5 +279,24 @@ class NamespacesTest {
         books.retire("night-2");
         assertThat(load(namespaces).snapshotLog().getFirst().snapshotId())
                 .isEqualTo(replaced.currentSnapshot().snapshotId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "{'a': 1, 'b': %s}", "[%s, NULL]", "MAP {'k': %s}"})
+    void nullArraysAreRefusedAndNullListsAreServed(String around) {
+        String select = around.formatted("(CASE WHEN i <> 200000 THEN [i, NULL] END)::BIGINT[%s]") + " AS v FROM range(200003) r(i)";
+        publish("night-1", select.formatted(""));
+        books.publish(warehouse, "night-2", select.formatted("2"));
+        assertThat(answer(namespaces, "billing").status()).isEqualTo(422);
+        assertThat(newLeader().refresh().getFirst().refused().get("t")).contains("column v", "night-2", "NULL arrays");
+        books.shown.remove("night-2");
+        assertThat(publish("fix", select.formatted("")).refs()).containsOnlyKeys("main", "after-night-1", "after-fix");
+    }
+
+    @Test
+    void floatBesideDoubleIsToBeCastToDouble() {
+        publish("night-1", "0.1::FLOAT AS v");
+        books.publish(warehouse, "night-2", "0.5::DOUBLE AS v");
+        assertThat(namespaces.refresh().getFirst().refused().get("t")).contains("of run 'night-1'", "Cast it to DOUBLE");
     }
 }

@@ -1,5 +1,8 @@
 package reckon.input.catalog;
 
+import reckon.parquet.ListLevels;
+import java.util.stream.IntStream;
+import java.util.Optional;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +47,17 @@ public final class PublishedColumns implements AutoCloseable {
                     }
                 });
         return bySchema.computeIfAbsent(footer.schema(), _ -> rowOf(footer));
+    }
+
+    /** A column with the NULL arrays of release 0.2.0, if the file has one. Files with an outline are younger. */
+    public Optional<String> withShiftedElements(PublishedFile file) {
+        return file.written().outline() != null ? Optional.empty() : Failures.reading(file.path(), () -> {
+            try (OpenFile open = store.open(file.entryIn(store))) {
+                Footer footer = Footer.parse(Footer.bytesOf(open), Integer.MAX_VALUE);
+return footer.columns().stream().filter(column -> !ListLevels.areSound(open, footer, column)).map(ParquetColumn::name)
+                        .findFirst();
+            }
+        });
     }
 
     private Type rowOf(Footer footer) {

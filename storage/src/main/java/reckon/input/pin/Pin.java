@@ -95,7 +95,7 @@ public record Pin(
         int position = find(name);
         Layout.Field stored = layout.fields().get(position);
         // CSV has no types of its own; each value is checked as it is converted.
-        if (format == Format.PARQUET && stored.votes() > 0 && !fits(FieldIds.withoutDropped(stored.type()), type)) {
+        if (format == Format.PARQUET && stored.votes() > 0 && !fits(stored, type)) {
             throw new ReckonException(
                     DATA,
                     file.path() + " has the column " + Sql.identifier(name) + " as " + StoredTypes.shown(stored.type())
@@ -114,7 +114,8 @@ public record Pin(
     }
 
     /** A table of an earlier run can be read in the type that it was published from. */
-    private boolean fits(Type stored, Type type) {
-        return Widening.fits(stored, type, unionByName) || Widening.fits(stored, PublishedTypes.of(type), false);
+    private boolean fits(Layout.Field field, Type type) {
+Type stored = FieldIds.withoutDropped(field.type());
+        return Widening.fits(stored, type, unionByName) || Widening.fits(stored, PublishedTypes.of(type), false) || (!field.ids().isEmpty() && Widening.fitsField(stored, type));
     }
 }

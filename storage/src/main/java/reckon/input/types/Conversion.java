@@ -138,6 +138,14 @@ public final class Conversion {
 
     /** The few pairs that fit only value by value. */
     private String narrowed(String value, Type from, Type to) {
+        // A table's file counts from the epoch in UTC, whatever the run's zone.
+        if (to.kind() == Kind.TIMESTAMPTZ && !from.equals(to)) {
+            Type clock = Type.of(Kind.TIMESTAMP);
+            return "timezone('UTC', " + cast(narrowed(value, from, clock), clock) + ")";
+        }
+        if (from.kind() == Kind.TIMESTAMPTZ && to.kind() == Kind.TIMESTAMP) {
+            return "timezone('UTC', " + value + ")";
+        }
         if (from.kind() == Kind.TIMESTAMP_NS && to.kind() == Kind.TIMESTAMP) {
             return inMicroseconds(value, to);
         }

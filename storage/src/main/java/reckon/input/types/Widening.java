@@ -61,6 +61,20 @@ public final class Widening {
         };
     }
 
+    /** In a table, the field's type says whether a time has a zone, and an unsigned integer fits value by value. */
+    public static boolean fitsField(Type stored, Type field) {
+        return fits(asCounted(stored), asCounted(field), true);
+    }
+
+    private static Type asCounted(Type type) {
+        return NestedTypes.withLeaves(type, leaf -> switch (leaf.kind()) {
+            case TIMESTAMPTZ -> Type.of(Kind.TIMESTAMP);
+            case UINTEGER -> Type.of(Kind.INTEGER);
+            case UBIGINT -> Type.BIGINT;
+            default -> leaf;
+        });
+    }
+
     private static boolean fieldsFit(Type from, Type to, boolean union) {
         List<String> stored = NestedTypes.fieldKeys(from);
         List<String> wanted = NestedTypes.fieldKeys(to);
