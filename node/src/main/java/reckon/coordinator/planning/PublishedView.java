@@ -1,5 +1,9 @@
 package reckon.coordinator.planning;
 
+import java.util.function.BinaryOperator;
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.Comparator;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
@@ -106,7 +110,34 @@ public final class PublishedView implements EarlierRuns {
     @Override
     public List<PublishedFile> examplesOf(SourceSpec spec) {
         Set<List<Object>> seen = new HashSet<>();
-        return filesOf(spec, sum -> !seen.contains(sum.kind()), table -> seen.add(table.kind()));
+        List<PublishedFile> files = filesOf(spec, sum -> !seen.contains(sum.kind()), table -> seen.add(table.kind()));
+        boolean isOneTable = Lists.grouped(files, file -> List.of(file.key(), file.written().table())).size() < 2;
+        Map<List<Object>, String> firstPaths = isOneTable || compared != null ? Map.of() : firstPathByKind(spec);
+        return files.stream()
+                .sorted(Comparator.comparing((PublishedFile file) -> kindOf(file).map(firstPaths::get).orElse(file.path())).thenComparing(PublishedFile::path))
+                .toList();
+    }
+
+    private Optional<List<Object>> kindOf(PublishedFile file) {
+        return runs.find(file.key()).stream()
+                .flatMap(run -> run.profile().contents().stream())
+                .filter(table -> table.table().equals(file.written().table()))
+                .findFirst()
+                .map(TableOutline::kind);
+    }
+
+    /** It opens no run, since the oldest may be retired at any time. */
+    private Map<List<Object>, String> firstPathByKind(SourceSpec spec) {
+        List<PublishedPath> paths = Lists.filter(Lists.map(spec.globs(), PublishedPath::new), path -> path.matchesFile(FIRST_FILE));
+        Map<List<Object>, String> first = new HashMap<>();
+        for (Run run : runs.shownTo(paths, replaces)) {
+            for (TableOutline table : run.profile().contents()) {
+                if (paths.stream().anyMatch(path -> runs.keysShowing(run, path, replaces).stream().anyMatch(shownAs -> path.matches(shownAs, table.table())))) {
+                    first.merge(table.kind(), run.key() + "/" + table.table() + "/" + FIRST_FILE, BinaryOperator.minBy(String::compareTo));
+                }
+            }
+        }
+        return first;
     }
 
     private List<PublishedFile> filesOf(

@@ -1,5 +1,6 @@
 package reckon.input.catalog;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -15,9 +16,9 @@ public interface EarlierRuns {
      */
     List<PublishedFile> filesOf(SourceSpec spec, Predicate<TableOutline> wanted);
 
-    /** At least those of the newest table of each {@link TableOutline#kind}. */
+    /** At least those of the newest table of each {@link TableOutline#kind}, ordered by the first path that has their kind. */
     default List<PublishedFile> examplesOf(SourceSpec spec) {
-        return filesOf(spec, _ -> true);
+        return filesOf(spec, _ -> true).stream().sorted(Comparator.comparing(PublishedFile::path)).toList();
     }
 
     /** Empty unless the source reads the claims of an index. */

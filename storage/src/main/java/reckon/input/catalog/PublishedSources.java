@@ -54,7 +54,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         return new Pinned(new Source(spec, fields, some.files(), some.dialect()), found.examples());
     }
 
-    /** @param some at least one */
+    /** @param some at least one, in the order in which they give the columns */
     Pinned pin(SourceSpec spec, List<PublishedFile> some) {
         ReadOptions options = new ReadOptions(spec, database);
         List<PublishedFile> named = some.stream()
@@ -72,7 +72,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         return new Pinned(
                 new Source(
                         spec,
-                        SharedFields.of(spec.format(), files, surveys, partitions, options),
+                        SharedFields.of(spec.format(), PublishedFile.among(found, some.stream().distinct().toList()), surveys, partitions, options),
                         Lists.map(files, AgreedFile::file),
                         dialect),
                 Lists.filter(AgreedFile.examples(files), AgreedFile::hasRows));

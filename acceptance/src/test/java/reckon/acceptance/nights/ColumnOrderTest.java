@@ -1,0 +1,29 @@
+package reckon.acceptance.nights;
+
+import reckon.acceptance.cluster.RunningCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(Office.Opener.class)
+class ColumnOrderTest {
+    private final Office office;
+
+    ColumnOrderTest(Office office) {
+        this.office = office;
+    }
+
+    @Test
+    void publishedColumnsKeepTheFirstNightsOrderAfterAnEditIsTakenBack() {
+        List<String> orders = List.of("100 AS net, 19 AS tax", "19 AS tax, 100 AS net", "100 AS net, 19 AS tax");
+        for (int night = 0; night < orders.size(); night++) {
+            office.publish("night-" + night, "CREATE TABLE swapped AS SELECT " + orders.get(night) + ", " + night + " AS night");
+        }
+        String sums = """
+                CREATE TABLE total AS SELECT sum(net)::INT
+                FROM (FROM read_parquet('published/$own-night-*/swapped/*.parquet') UNION ALL SELECT 100, 19, 3)""";
+        assertThat(RunningCluster.table(office.publish("month", sums), "total")).containsExactly("400");
+    }
+}
