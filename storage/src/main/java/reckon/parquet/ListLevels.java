@@ -1,11 +1,10 @@
 package reckon.parquet;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
-import reckon.plan.Type;
 
 /**
  * The levels of one leaf of a column. For a NULL array DuckDB writes as many entries as for a full one, which the
@@ -14,19 +13,21 @@ import reckon.plan.Type;
  * @param elements for each list around the leaf, outermost first, the definition level from which it has an element
  */
 public record ListLevels(List<Integer> elements, int greatest) {
-private static final int REQUIRED = 0;
-private static final int REPEATED = 2;
+    private static final int REQUIRED = 0;
+    private static final int REPEATED = 2;
 
     /** Whether no entry continues a list that is NULL or empty. It reads all pages of the column's lists. */
     public static boolean areSound(RandomAccess file, Footer footer, ParquetColumn column) {
         List<ListLevels> leaves = new ArrayList<>();
         Thrift schema = new Thrift(footer.schema().array(), footer.schema().capacity());
-var _ = schema.list();
-addLeaves(schema, null, leaves);
+        var _ = schema.list();
+        addLeaves(schema, null, leaves);
         Workspace workspace = Workspace.acquire();
         try {
-            return footer.groups().stream().allMatch(group -> IntStream.range(0, column.leaves().size())
-                    .allMatch(leaf -> leaves.get(column.firstLeaf() + leaf).fit(file, group.chunksOf(column).get(leaf), workspace)));
+            return footer.groups().stream()
+                    .allMatch(group -> IntStream.range(0, column.leaves().size())
+                            .allMatch(leaf -> leaves.get(column.firstLeaf() + leaf)
+                                    .fit(file, group.chunksOf(column).get(leaf), workspace)));
         } finally {
             workspace.release();
         }
@@ -53,7 +54,10 @@ addLeaves(schema, null, leaves);
     }
 
     private ListLevels within(int repetition) {
-        return repetition == REQUIRED ? this : new ListLevels(repetition == REPEATED ? Lists.join(elements, List.of(greatest + 1)) : elements, greatest + 1);
+        return repetition == REQUIRED
+                ? this
+                : new ListLevels(
+                        repetition == REPEATED ? Lists.join(elements, List.of(greatest + 1)) : elements, greatest + 1);
     }
 
     private boolean fit(RandomAccess file, Footer.Chunk chunk, Workspace workspace) {
@@ -65,7 +69,8 @@ addLeaves(schema, null, leaves);
                 int[] repetitions = read(body, elements.size(), header.values);
                 int[] definitions = read(body, greatest, header.values);
                 workspace.giveBack(body.bytes);
-                if (IntStream.range(0, header.values).anyMatch(at -> repetitions[at] > 0 && definitions[at] < elements.get(repetitions[at] - 1))) {
+                if (IntStream.range(0, header.values)
+                        .anyMatch(at -> repetitions[at] > 0 && definitions[at] < elements.get(repetitions[at] - 1))) {
                     return false;
                 }
                 left -= header.values;

@@ -114,9 +114,8 @@ public final class S3Store {
 
     /** One request for the objects whose keys start with the prefix. */
     public Page page(String bucket, String prefix, @Nullable String token) {
-        ListObjectsV2Request request = listing(bucket, prefix)
-                .continuationToken(token)
-                .build();
+        ListObjectsV2Request request =
+                listing(bucket, prefix).continuationToken(token).build();
         ListObjectsV2Response page = ask(new S3Address(bucket, prefix), request);
         return new Page(objectsOf(bucket, page), page.isTruncated() ? page.nextContinuationToken() : null);
     }

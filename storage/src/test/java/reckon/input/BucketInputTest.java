@@ -1,7 +1,5 @@
 package reckon.input;
 
-import reckon.input.store.Glob;
-import reckon.plan.Lists;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -43,11 +41,13 @@ import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.BucketStore;
+import reckon.input.store.Glob;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.input.store.StoreRefusal;
 import reckon.parquet.ByteRange;
 import reckon.plan.Json;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -450,13 +450,29 @@ class BucketInputTest extends InputFixture {
 
     @Test
     void aLongListingHasEveryFolderWhoseNameExtendsAnothers() {
-        List<String> depots = List.of("berlin", "berlin-ost", "bonn", "bremen", "essen", "hamburg", "kiel", "kiel-nord", "ulm", "ulm-west", "ulm2");
-        List<String> paths = IntStream.range(0, 5200).mapToObj(i -> "events/%s/x%d.csv".formatted(depots.get(i % depots.size()), i)).sorted().toList();
+        List<String> depots = List.of(
+                "berlin",
+                "berlin-ost",
+                "bonn",
+                "bremen",
+                "essen",
+                "hamburg",
+                "kiel",
+                "kiel-nord",
+                "ulm",
+                "ulm-west",
+                "ulm2");
+        List<String> paths = IntStream.range(0, 5200)
+                .mapToObj(i -> "events/%s/x%d.csv".formatted(depots.get(i % depots.size()), i))
+                .sorted()
+                .toList();
         var _ = Parallel.map(paths, 8, path -> {
             s3.put(root.resolve(path), new byte[1]);
             return path;
         });
-        List<String> listed = Lists.map(new BucketStore(s3, root.toString(), false).list(Glob.allOf(Input.spec("events/*/*.csv")), _ -> {}), Store.Entry::path);
+        List<String> listed = Lists.map(
+                new BucketStore(s3, root.toString(), false).list(Glob.allOf(Input.spec("events/*/*.csv")), _ -> {}),
+                Store.Entry::path);
         assertThat(listed.size()).isEqualTo(paths.size());
         assertThat(listed).isEqualTo(paths);
     }

@@ -1,9 +1,5 @@
 package reckon.acceptance.lake;
 
-import java.time.Instant;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 
@@ -11,8 +7,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -147,7 +147,10 @@ abstract class ScanCases {
     @ParameterizedTest
     @CsvSource({"uncompressed", "gzip", "zstd", "snappy"})
     void manifestsInEveryCodec(String codec) {
-        spark(codec, "CREATE TABLE @ TBLPROPERTIES ('write.manifest.compression-codec' = '%s') AS SELECT id FROM range(3)".formatted(codec));
+        spark(
+                codec,
+                "CREATE TABLE @ TBLPROPERTIES ('write.manifest.compression-codec' = '%s') AS SELECT id FROM range(3)"
+                        .formatted(codec));
         assertAsInSpark(LAKE.folder, LAKE.tables(), codec, "SELECT * FROM @");
     }
 
@@ -164,8 +167,10 @@ abstract class ScanCases {
     }
 
     @ParameterizedTest
-    @CsvSource({"zoneless, TIMESTAMP, us, false", "zoneless_ms, TIMESTAMP, ms, false", "int96, TIMESTAMP_NTZ, us, true"})
-    void theTableSaysWhetherAnImportedTimeHasAZone(String table, String type, String unit, boolean int96) throws IOException {
+    @CsvSource({"zoneless, TIMESTAMP, us, false", "zoneless_ms, TIMESTAMP, ms, false", "int96, TIMESTAMP_NTZ, us, true"
+    })
+    void theTableSaysWhetherAnImportedTimeHasAZone(String table, String type, String unit, boolean int96)
+            throws IOException {
         spark(table, "CREATE TABLE @ (seen " + type + ")");
         importTimes(table, unit, int96);
         assertThat(rowsOf(table, "epoch_ms(min(seen)) AS ms")).containsExactly("{\"ms\": 1799105400000}");
@@ -182,11 +187,16 @@ abstract class ScanCases {
 
     /** A condition in an aggregate skips no file, and one in WHERE may. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"1|days(seen)|false", "2|bucket(3, id)|false", "3|truncate(1, name)|true"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"1|days(seen)|false", "2|bucket(3, id)|false", "3|truncate(1, name)|true"})
     void skippingFilesChangesNoResult(int seed, String partition, boolean hasImports) throws IOException {
         Random random = new Random(seed);
         String table = "random" + seed;
-        spark(table, "CREATE TABLE @ (id INT, name STRING, amount DECIMAL(9,2), rate DOUBLE, seen TIMESTAMP) TBLPROPERTIES (" + MERGE_ON_READ + ")");
+        spark(
+                table,
+                "CREATE TABLE @ (id INT, name STRING, amount DECIMAL(9,2), rate DOUBLE, seen TIMESTAMP) TBLPROPERTIES ("
+                        + MERGE_ON_READ + ")");
         if (hasImports) {
             importTimes(table, "ms", false);
         }
@@ -202,18 +212,35 @@ abstract class ScanCases {
                     INSERT INTO @ SELECT nullif(id, 5), nullif(id || 'é', '7é'), id / 4, if(id %% 9 = 0, double('NaN'), id / 4),
                         timestamp_seconds(1799105400 + id * 14400) FROM range(%d, %d);""".formatted(first, first + 12) + change);
         }
-        List<String> tests = Stream.generate(() -> condition(random, 2)).limit(16).toList();
+        List<String> tests =
+                Stream.generate(() -> condition(random, 2)).limit(16).toList();
         StringBuilder sql = new StringBuilder();
         for (int i = 0; i < tests.size(); i++) {
-            sql.append("CREATE TABLE q%d AS SELECT count(*) FILTER (%s) AS n FROM iceberg_scan('db/%s');".formatted(i, tests.get(i), table));
+            sql.append("CREATE TABLE q%d AS SELECT count(*) FILTER (%s) AS n FROM iceberg_scan('db/%s');"
+                    .formatted(i, tests.get(i), table));
         }
-        int all = LAKE.folder.run(table, sql.toString(), LAKE.tables()).expect(0).json().path("input_files").asInt();
+        int all = LAKE.folder
+                .run(table, sql.toString(), LAKE.tables())
+                .expect(0)
+                .json()
+                .path("input_files")
+                .asInt();
         int fewest = all;
         for (int i = 0; i < tests.size(); i++) {
-            String filtered = "CREATE TABLE q%d AS SELECT count(*) AS n FROM iceberg_scan('db/%s') WHERE %s".formatted(i, table, tests.get(i));
+            String filtered = "CREATE TABLE q%d AS SELECT count(*) AS n FROM iceberg_scan('db/%s') WHERE %s"
+                    .formatted(i, table, tests.get(i));
             String key = table + "-" + i;
-            fewest = Math.min(fewest, LAKE.folder.run(key, filtered, LAKE.tables()).expect(0).json().path("input_files").asInt());
-            assertThat(LAKE.rowsOf(LAKE.folder.filesOf(List.of(key)), "q" + i)).as(tests.get(i)).hasSize(1)
+            fewest = Math.min(
+                    fewest,
+                    LAKE.folder
+                            .run(key, filtered, LAKE.tables())
+                            .expect(0)
+                            .json()
+                            .path("input_files")
+                            .asInt());
+            assertThat(LAKE.rowsOf(LAKE.folder.filesOf(List.of(key)), "q" + i))
+                    .as(tests.get(i))
+                    .hasSize(1)
                     .isEqualTo(LAKE.rowsOf(LAKE.folder.filesOf(List.of(table)), "q" + i));
         }
         assertThat(hasImports || fewest < all).as("some filter skips a file").isTrue();
@@ -221,14 +248,18 @@ abstract class ScanCases {
 
     private static String condition(Random random, int depth) {
         if (depth > 0 && random.nextBoolean()) {
-            return List.of("(%s AND %s)", "(%s OR %s)", "NOT (%s OR %s)").get(random.nextInt(3))
+            return List.of("(%s AND %s)", "(%s OR %s)", "NOT (%s OR %s)")
+                    .get(random.nextInt(3))
                     .formatted(condition(random, depth - 1), condition(random, depth - 1));
         }
         int id = random.nextInt(-30, 30);
         int column = random.nextInt(5);
-        List<Object> values = List.of(id, "'" + id + "é'", id / 4.0, id / 4.0, "'" + Instant.ofEpochSecond(1799105400 + id * 14400L) + "'");
+        List<Object> values = List.of(
+                id, "'" + id + "é'", id / 4.0, id / 4.0, "'" + Instant.ofEpochSecond(1799105400 + id * 14400L) + "'");
         return List.of("id", "name", "amount", "rate", "seen").get(column)
-                + List.of(" = %s", " <> %s", " < %s", " <= %s", " > %s", " >= %s", " IS DISTINCT FROM %s", " IS NULL").get(random.nextInt(8)).formatted(values.get(column));
+                + List.of(" = %s", " <> %s", " < %s", " <= %s", " > %s", " >= %s", " IS DISTINCT FROM %s", " IS NULL")
+                        .get(random.nextInt(8))
+                        .formatted(values.get(column));
     }
 
     @Test

@@ -97,7 +97,8 @@ abstract class ServedNightsCases {
                 .containsExactly("{\"n\": 3, \"run_key\": \"day-3\"}");
         assertThat(readers.spark("SELECT count(*) AS c, sum(n) AS s FROM folder.days.t"))
                 .containsExactly("{\"c\": 3, \"s\": 24}");
-        assertThat(readers.call("changes", "folder.days.t.changes", Map.of())).containsExactly("day-1", "day-3", "second");
+        assertThat(readers.call("changes", "folder.days.t.changes", Map.of()))
+                .containsExactly("day-1", "day-3", "second");
 
         LAKE.folder.call("namespace", "drop", "days").expect(0);
         LAKE.folder.call("namespace", "create", "days", "day-*").expect(0);

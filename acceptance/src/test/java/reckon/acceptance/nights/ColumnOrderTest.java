@@ -1,11 +1,11 @@
 package reckon.acceptance.nights;
 
-import reckon.acceptance.cluster.RunningCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import reckon.acceptance.cluster.RunningCluster;
 
 @ExtendWith(Office.Opener.class)
 class ColumnOrderTest {
@@ -19,7 +19,9 @@ class ColumnOrderTest {
     void publishedColumnsKeepTheFirstNightsOrderAfterAnEditIsTakenBack() {
         List<String> orders = List.of("100 AS net, 19 AS tax", "19 AS tax, 100 AS net", "100 AS net, 19 AS tax");
         for (int night = 0; night < orders.size(); night++) {
-            office.publish("night-" + night, "CREATE TABLE swapped AS SELECT " + orders.get(night) + ", " + night + " AS night");
+            office.publish(
+                    "night-" + night,
+                    "CREATE TABLE swapped AS SELECT " + orders.get(night) + ", " + night + " AS night");
         }
         String sums = """
                 CREATE TABLE total AS SELECT sum(net)::INT

@@ -136,7 +136,8 @@ final class Fields {
             } else if (!fits(use, widest)) {
                 // A cast to FLOAT would lose digits.
                 throw use.type.kind() == reckon.plan.Type.Kind.DOUBLE && widest.type.isFloatingPoint()
-                        ? misfit(path, widest, use) : misfit(path, use, widest);
+                        ? misfit(path, widest, use)
+                        : misfit(path, use, widest);
             }
         }
         List<NestedField> fields = fieldsOf(node, path + ".", uses);
@@ -156,8 +157,11 @@ final class Fields {
     }
 
     private static RefusedTable misfit(String path, Use use, Use kept) {
-        return RefusedTable.of(path, use.run,
-                "is %s, but %s in run '%s', and Iceberg has no type that reads both".formatted(use.type, kept.type, kept.run),
+        return RefusedTable.of(
+                path,
+                use.run,
+                "is %s, but %s in run '%s', and Iceberg has no type that reads both"
+                        .formatted(use.type, kept.type, kept.run),
                 "Cast it to " + kept.type);
     }
 

@@ -50,8 +50,8 @@ final class HistoryLog {
     }
 
     OldArrays oldArrays() {
- return oldArrays;
- }
+        return oldArrays;
+    }
 
     Records manifests() {
         return manifests;

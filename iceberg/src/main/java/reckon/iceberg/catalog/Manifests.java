@@ -91,7 +91,8 @@ final class Manifests {
         return out.toByteArray();
     }
 
-    private static GenericRecord entryOf(History.Snapshot snapshot, History.Member run, History.Part part, Records folder) {
+    private static GenericRecord entryOf(
+            History.Snapshot snapshot, History.Member run, History.Part part, Records folder) {
         ByteBuffer key = ByteBuffer.wrap(run.key().getBytes(UTF_8));
         return new GenericRecordBuilder(LIST_ENTRY)
                 .set(ManifestFile.PATH.name(), uriOf(folder.locationOf(part.manifest())))

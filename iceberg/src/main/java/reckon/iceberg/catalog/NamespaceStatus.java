@@ -21,7 +21,7 @@ public record NamespaceStatus(
         SortedMap<String, String> refused,
         @Nullable String problem) {
     static NamespaceStatus of(HistoryLog log, History history) {
-Namespace namespace = log.namespace();
+        Namespace namespace = log.namespace();
         List<String> tables = new ArrayList<>();
         SortedMap<String, String> refused = new TreeMap<>();
         history.tables().forEach((table, spelling) -> {

@@ -28,28 +28,37 @@ final class OldArrays {
     /** Throws {@link RefusedTable}. */
     void refuse(History history, String table, List<History.Share> shares) {
         List<History.Member> runs = shares.stream()
-                .filter(share -> hasList(history.layouts().get(share.part().layout()).row()))
+                .filter(share ->
+                        hasList(history.layouts().get(share.part().layout()).row()))
                 .map(History.Share::run)
                 .toList();
-        List<History.Member> unseen = Lists.filter(runs, run -> !columnByRunAndTable.containsKey(List.of(run.id(), table)));
+        List<History.Member> unseen =
+                Lists.filter(runs, run -> !columnByRunAndTable.containsKey(List.of(run.id(), table)));
         if (!unseen.isEmpty()) {
             lookInto(unseen, table);
         }
         for (History.Member run : runs) {
-            columnByRunAndTable.getOrDefault(List.of(run.id(), table), Optional.empty()).ifPresent(column -> {
-                throw new RefusedTable(("The column %s of run '%s' has NULL arrays of an early release, after which Spark reads"
-                        + " elements in the wrong rows. Replace or retire that run.").formatted(column, run.key()));
-            });
+            columnByRunAndTable
+                    .getOrDefault(List.of(run.id(), table), Optional.empty())
+                    .ifPresent(column -> {
+                        throw new RefusedTable(
+                                ("The column %s of run '%s' has NULL arrays of an early release, after which Spark reads"
+                                                + " elements in the wrong rows. Replace or retire that run.")
+                                        .formatted(column, run.key()));
+                    });
         }
     }
 
     private void lookInto(List<History.Member> runs, String table) {
         try (PublishedColumns columns = new PublishedColumns(address)) {
             var _ = Parallel.map(runs, AT_ONCE, run -> {
-                columnByRunAndTable.put(List.of(run.id(), table), PublishedFile.allOf(warehouse, run.key(), run.id()).stream()
-                        .filter(file -> History.fold(file.written().table()).equals(table))
-                        .flatMap(file -> columns.withShiftedElements(file).stream())
-                        .findFirst());
+                columnByRunAndTable.put(
+                        List.of(run.id(), table),
+                        PublishedFile.allOf(warehouse, run.key(), run.id()).stream()
+                                .filter(file ->
+                                        History.fold(file.written().table()).equals(table))
+                                .flatMap(file -> columns.withShiftedElements(file).stream())
+                                .findFirst());
                 return run;
             });
         } catch (ReckonException e) {

@@ -96,7 +96,7 @@ public record RestCatalog(Namespaces namespaces, String warehouse) {
             return Answer.error(404, absent, "There is no namespace " + parts[0] + ".");
         }
         History current = log.mended();
- History history = parts.length == 1 ? current : current.at(parts[1]).orElse(null);
+        History history = parts.length == 1 ? current : current.at(parts[1]).orElse(null);
         return history == null
                 ? Answer.error(404, absent, "%s has no snapshot %s, or it has expired.".formatted(parts[0], parts[1]))
                 : answer.apply(log, history);

@@ -33,8 +33,8 @@ public final class IcebergTables implements Tables {
     private static final Pattern SELF_COMMITTED = Pattern.compile("(?s).*/v[0-9]+(\\.gz)?\\.metadata\\.json");
 
     static {
- SnappyBlocks.register();
- }
+        SnappyBlocks.register();
+    }
 
     private final Supplier<Optional<InputRecord>> earlierInput;
     private final Map<String, String> byName = new HashMap<>();

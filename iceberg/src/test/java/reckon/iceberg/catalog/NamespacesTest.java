@@ -284,7 +284,8 @@ class NamespacesTest {
     @ParameterizedTest
     @ValueSource(strings = {"%s", "{'a': 1, 'b': %s}", "[%s, NULL]", "MAP {'k': %s}"})
     void nullArraysAreRefusedAndNullListsAreServed(String around) {
-        String select = around.formatted("(CASE WHEN i <> 200000 THEN [i, NULL] END)::BIGINT[%s]") + " AS v FROM range(200003) r(i)";
+        String select = around.formatted("(CASE WHEN i <> 200000 THEN [i, NULL] END)::BIGINT[%s]")
+                + " AS v FROM range(200003) r(i)";
         publish("night-1", select.formatted(""));
         books.publish(warehouse, "night-2", select.formatted("2"));
         assertThat(answer(namespaces, "billing").status()).isEqualTo(422);
@@ -297,6 +298,7 @@ class NamespacesTest {
     void floatBesideDoubleIsToBeCastToDouble() {
         publish("night-1", "0.1::FLOAT AS v");
         books.publish(warehouse, "night-2", "0.5::DOUBLE AS v");
-        assertThat(namespaces.refresh().getFirst().refused().get("t")).contains("of run 'night-1'", "Cast it to DOUBLE");
+        assertThat(namespaces.refresh().getFirst().refused().get("t"))
+                .contains("of run 'night-1'", "Cast it to DOUBLE");
     }
 }

@@ -22,7 +22,11 @@ class RemoteCatalogTest {
         });
         server.start();
         try {
-            RemoteCatalog catalog = RemoteCatalog.named("lake", Map.of("RECKON_CATALOG_LAKE_URI", "http://localhost:" + server.getAddress().getPort()));
+            RemoteCatalog catalog = RemoteCatalog.named(
+                    "lake",
+                    Map.of(
+                            "RECKON_CATALOG_LAKE_URI",
+                            "http://localhost:" + server.getAddress().getPort()));
             assertThatThrownBy(() -> catalog.metadataOf("raw.events")).hasMessageContaining("gave no whole answer");
         } finally {
             server.stop(0);

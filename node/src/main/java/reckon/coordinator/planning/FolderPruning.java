@@ -1,7 +1,5 @@
 package reckon.coordinator.planning;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.HivePartitions;
@@ -34,7 +34,7 @@ import reckon.sql.script.Wording;
  */
 public final class FolderPruning {
     private static final int SOURCES_AT_ONCE = 4;
-private static final int MOST_GUESSES = 16;
+    private static final int MOST_GUESSES = 16;
 
     public interface Binding {
         Pipeline bind(Consumer<List<SourceSpec>> foresee, Function<SourceSpec, Source> sources);
@@ -88,7 +88,8 @@ private static final int MOST_GUESSES = 16;
 
     /** A folder that the filters rule out may have other columns, so other examples are tried after a failure. */
     private Pipeline guess(Binding binding, Function<SourceSpec, Source> pin) {
-        Function<SourceSpec, Source> sources = spec -> keyed.containsKey(spec) ? keyedOf(spec).example() : pin.apply(spec);
+        Function<SourceSpec, Source> sources =
+                spec -> keyed.containsKey(spec) ? keyedOf(spec).example() : pin.apply(spec);
         try {
             return binding.bind(this::foresee, sources);
         } catch (ReckonException first) {
@@ -107,8 +108,13 @@ private static final int MOST_GUESSES = 16;
     private List<List<Keyed>> otherChoices() {
         List<List<Keyed>> choices = List.of(List.of());
         for (Keyed own : keyed.values()) {
-            List<Source> examples = Stream.concat(Stream.of(own.example()), readable(own.example().spec(), own.folders().examples())).toList();
-            List<Keyed> unlike = Lists.map(Lists.grouped(examples, FolderPruning::columnsOf), alike -> new Keyed(own.folders(), alike.getFirst(), own.needed()));
+            List<Source> examples = Stream.concat(
+                            Stream.of(own.example()),
+                            readable(own.example().spec(), own.folders().examples()))
+                    .toList();
+            List<Keyed> unlike = Lists.map(
+                    Lists.grouped(examples, FolderPruning::columnsOf),
+                    alike -> new Keyed(own.folders(), alike.getFirst(), own.needed()));
             choices = choices.stream()
                     .flatMap(choice -> unlike.stream().map(each -> Lists.<Keyed>join(choice, List.of(each))))
                     .limit(MOST_GUESSES)
@@ -150,12 +156,19 @@ private static final int MOST_GUESSES = 16;
     /** Empty unless it has folders of a key that the pipeline names. */
     private Optional<Keyed> look(SourceSpec spec) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
-        return unlessRefused(() -> folders.examples().findFirst().filter(this::hasNamedKey).flatMap(_ -> {
-            List<String> needed = catalog.earlierInput().get().stream().filter(folders::matches).sorted().toList();
-            return readable(spec, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
-                    .findFirst()
-                    .map(example -> new Keyed(folders, example, needed));
-        })).flatMap(found -> found);
+        return unlessRefused(() -> folders.examples()
+                        .findFirst()
+                        .filter(this::hasNamedKey)
+                        .flatMap(_ -> {
+                            List<String> needed = catalog.earlierInput().get().stream()
+                                    .filter(folders::matches)
+                                    .sorted()
+                                    .toList();
+                            return readable(spec, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
+                                    .findFirst()
+                                    .map(example -> new Keyed(folders, example, needed));
+                        }))
+                .flatMap(found -> found);
     }
 
     private boolean hasNamedKey(String path) {

@@ -1,19 +1,19 @@
 package reckon.coordinator.planning;
 
-import java.util.function.BinaryOperator;
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.Comparator;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -111,10 +111,15 @@ public final class PublishedView implements EarlierRuns {
     public List<PublishedFile> examplesOf(SourceSpec spec) {
         Set<List<Object>> seen = new HashSet<>();
         List<PublishedFile> files = filesOf(spec, sum -> !seen.contains(sum.kind()), table -> seen.add(table.kind()));
-        boolean isOneTable = Lists.grouped(files, file -> List.of(file.key(), file.written().table())).size() < 2;
+        boolean isOneTable =
+                Lists.grouped(files, file -> List.of(file.key(), file.written().table()))
+                                .size()
+                        < 2;
         Map<List<Object>, String> firstPaths = isOneTable || compared != null ? Map.of() : firstPathByKind(spec);
         return files.stream()
-                .sorted(Comparator.comparing((PublishedFile file) -> kindOf(file).map(firstPaths::get).orElse(file.path())).thenComparing(PublishedFile::path))
+                .sorted(Comparator.comparing((PublishedFile file) ->
+                                kindOf(file).map(firstPaths::get).orElse(file.path()))
+                        .thenComparing(PublishedFile::path))
                 .toList();
     }
 
@@ -128,12 +133,18 @@ public final class PublishedView implements EarlierRuns {
 
     /** It opens no run, since the oldest may be retired at any time. */
     private Map<List<Object>, String> firstPathByKind(SourceSpec spec) {
-        List<PublishedPath> paths = Lists.filter(Lists.map(spec.globs(), PublishedPath::new), path -> path.matchesFile(FIRST_FILE));
+        List<PublishedPath> paths =
+                Lists.filter(Lists.map(spec.globs(), PublishedPath::new), path -> path.matchesFile(FIRST_FILE));
         Map<List<Object>, String> first = new HashMap<>();
         for (Run run : runs.shownTo(paths, replaces)) {
             for (TableOutline table : run.profile().contents()) {
-                if (paths.stream().anyMatch(path -> runs.keysShowing(run, path, replaces).stream().anyMatch(shownAs -> path.matches(shownAs, table.table())))) {
-                    first.merge(table.kind(), run.key() + "/" + table.table() + "/" + FIRST_FILE, BinaryOperator.minBy(String::compareTo));
+                if (paths.stream()
+                        .anyMatch(path -> runs.keysShowing(run, path, replaces).stream()
+                                .anyMatch(shownAs -> path.matches(shownAs, table.table())))) {
+                    first.merge(
+                            table.kind(),
+                            run.key() + "/" + table.table() + "/" + FIRST_FILE,
+                            BinaryOperator.minBy(String::compareTo));
                 }
             }
         }

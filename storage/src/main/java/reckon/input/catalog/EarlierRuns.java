@@ -18,7 +18,9 @@ public interface EarlierRuns {
 
     /** At least those of the newest table of each {@link TableOutline#kind}, ordered by the first path that has their kind. */
     default List<PublishedFile> examplesOf(SourceSpec spec) {
-        return filesOf(spec, _ -> true).stream().sorted(Comparator.comparing(PublishedFile::path)).toList();
+        return filesOf(spec, _ -> true).stream()
+                .sorted(Comparator.comparing(PublishedFile::path))
+                .toList();
     }
 
     /** Empty unless the source reads the claims of an index. */

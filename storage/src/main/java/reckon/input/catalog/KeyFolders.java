@@ -1,7 +1,5 @@
 package reckon.input.catalog;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -13,6 +11,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.site.InputSite;
 import reckon.input.store.Glob;
@@ -29,8 +29,8 @@ public final class KeyFolders {
 
     private static final int MOST_LEVELS = 8;
 
- /** Of the folders within one, in search of a file. */
- private static final int MOST_TRIED = 16;
+    /** Of the folders within one, in search of a file. */
+    private static final int MOST_TRIED = 16;
 
     private final InputSite site;
     private final String root;
@@ -65,7 +65,9 @@ public final class KeyFolders {
      */
     public Stream<String> examples() {
         List<String> folders = levelOf(glob.prefix()).folders().reversed();
-        return IntStream.concat(IntStream.iterate(0, back -> back < folders.size() - 1, back -> back + 1 + back / 2), IntStream.of(folders.size() - 1))
+        return IntStream.concat(
+                        IntStream.iterate(0, back -> back < folders.size() - 1, back -> back + 1 + back / 2),
+                        IntStream.of(folders.size() - 1))
                 .filter(back -> back >= 0)
                 .mapToObj(back -> fileIn(folders.get(back), MOST_LEVELS))
                 .flatMap(Optional::stream);
@@ -73,10 +75,12 @@ public final class KeyFolders {
 
     private Optional<String> fileIn(String folder, int depth) {
         Level level = levelOf(folder);
-        return level.folders().isEmpty() || depth == 1 ? Optional.ofNullable(level.file()) : level.folders().reversed().stream()
-                .limit(MOST_TRIED)
-                .flatMap(inner -> fileIn(inner, depth - 1).stream())
-                .findFirst();
+        return level.folders().isEmpty() || depth == 1
+                ? Optional.ofNullable(level.file())
+                : level.folders().reversed().stream()
+                        .limit(MOST_TRIED)
+                        .flatMap(inner -> fileIn(inner, depth - 1).stream())
+                        .findFirst();
     }
 
     public boolean matches(String path) {

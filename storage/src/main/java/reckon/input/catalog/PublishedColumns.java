@@ -1,14 +1,12 @@
 package reckon.input.catalog;
 
-import reckon.parquet.ListLevels;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.input.Database;
 import reckon.input.Failures;
@@ -18,6 +16,7 @@ import reckon.input.store.OpenFile;
 import reckon.input.store.Scratch;
 import reckon.input.store.Store;
 import reckon.parquet.Footer;
+import reckon.parquet.ListLevels;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Trailer;
 import reckon.plan.FileOutline;
@@ -51,13 +50,17 @@ public final class PublishedColumns implements AutoCloseable {
 
     /** A column with the NULL arrays of release 0.2.0, if the file has one. Files with an outline are younger. */
     public Optional<String> withShiftedElements(PublishedFile file) {
-        return file.written().outline() != null ? Optional.empty() : Failures.reading(file.path(), () -> {
-            try (OpenFile open = store.open(file.entryIn(store))) {
-                Footer footer = Footer.parse(Footer.bytesOf(open), Integer.MAX_VALUE);
-return footer.columns().stream().filter(column -> !ListLevels.areSound(open, footer, column)).map(ParquetColumn::name)
-                        .findFirst();
-            }
-        });
+        return file.written().outline() != null
+                ? Optional.empty()
+                : Failures.reading(file.path(), () -> {
+                    try (OpenFile open = store.open(file.entryIn(store))) {
+                        Footer footer = Footer.parse(Footer.bytesOf(open), Integer.MAX_VALUE);
+                        return footer.columns().stream()
+                                .filter(column -> !ListLevels.areSound(open, footer, column))
+                                .map(ParquetColumn::name)
+                                .findFirst();
+                    }
+                });
     }
 
     private Type rowOf(Footer footer) {

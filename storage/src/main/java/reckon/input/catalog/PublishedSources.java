@@ -72,7 +72,13 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         return new Pinned(
                 new Source(
                         spec,
-                        SharedFields.of(spec.format(), PublishedFile.among(found, some.stream().distinct().toList()), surveys, partitions, options),
+                        SharedFields.of(
+                                spec.format(),
+                                PublishedFile.among(
+                                        found, some.stream().distinct().toList()),
+                                surveys,
+                                partitions,
+                                options),
                         Lists.map(files, AgreedFile::file),
                         dialect),
                 Lists.filter(AgreedFile.examples(files), AgreedFile::hasRows));

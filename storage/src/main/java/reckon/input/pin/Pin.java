@@ -115,7 +115,9 @@ public record Pin(
 
     /** A table of an earlier run can be read in the type that it was published from. */
     private boolean fits(Layout.Field field, Type type) {
-Type stored = FieldIds.withoutDropped(field.type());
-        return Widening.fits(stored, type, unionByName) || Widening.fits(stored, PublishedTypes.of(type), false) || (!field.ids().isEmpty() && Widening.fitsField(stored, type));
+        Type stored = FieldIds.withoutDropped(field.type());
+        return Widening.fits(stored, type, unionByName)
+                || Widening.fits(stored, PublishedTypes.of(type), false)
+                || (!field.ids().isEmpty() && Widening.fitsField(stored, type));
     }
 }

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.fetch.Window;
@@ -135,7 +134,8 @@ public final class BucketStore implements Store {
         do {
             S3Store.Page page = s3.page(root.bucket(), root.folderPrefix() + path, token);
             for (S3Store.Listed object : page.objects()) {
-                String found = object.address().key().substring(root.folderPrefix().length());
+                String found =
+                        object.address().key().substring(root.folderPrefix().length());
                 action.accept(new Entry(found, object.bytes(), 0, object.version()));
             }
             token = page.next();
