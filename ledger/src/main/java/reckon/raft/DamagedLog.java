@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -18,7 +19,9 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.MD5FileUtil;
 
 /**
@@ -29,12 +32,20 @@ import org.apache.ratis.util.MD5FileUtil;
 final class DamagedLog {
     private static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
-    /** @param last of the entries that can be read. A torn tail of the open segment is no damage. */
-    private record Segment(Path file, long first, TermIndex last, boolean isWhole, List<LogEntryProto> memberships) {}
+    /** @param last of the entries that can be read */
+    private record Segment(
+            Path file,
+            long first,
+            TermIndex last,
+            boolean isWhole,
+            SegmentTail tail,
+            List<LogEntryProto> memberships) {}
 
     private final Path current;
     private final List<Path> unusable = new ArrayList<>();
     private final TermIndex end;
+    private final List<Path> toBeCut;
+    private final boolean hasLostEntries;
 
     /** @param group the folder of the library's one group, which no server may be using */
     DamagedLog(Path group) throws IOException {
@@ -46,6 +57,12 @@ final class DamagedLog {
         end = Stream.concat(Stream.of(snapshot), kept.stream().map(Segment::last))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+        toBeCut = kept.stream()
+                .filter(one -> one.tail() != SegmentTail.EMPTY)
+                .map(Segment::file)
+                .toList();
+        hasLostEntries = segments.stream()
+                .anyMatch(one -> one.tail() == SegmentTail.DAMAGED || one.last().getIndex() > end.getIndex());
         Path membership = current.resolve("raft-meta.conf");
         if (Files.exists(membership)
                 && !agrees(
@@ -59,6 +76,16 @@ final class DamagedLog {
     /** In an order in which a crash between two leaves nothing that the next look would take for whole. */
     List<Path> unusable() {
         return List.copyOf(unusable);
+    }
+
+    /** The segments that the library will cut off after their last readable entry. */
+    List<Path> toBeCut() {
+        return toBeCut;
+    }
+
+    /** Whether the log once went further than its whole part does. */
+    boolean hasLostEntries() {
+        return hasLostEntries;
     }
 
     /** A member that has forgotten its vote has an old disk too, but its term must not lie before its log's. */
@@ -155,6 +182,7 @@ final class DamagedLog {
         long first = Long.parseLong(name[open ? 2 : 1]);
         List<TermIndex> entries = new ArrayList<>(List.of(TermIndex.valueOf(0, first - 1)));
         List<LogEntryProto> memberships = new ArrayList<>();
+        AtomicInteger bytesRead = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
         boolean isWhole;
         try {
             LogSegment.readSegmentFile(
@@ -165,6 +193,7 @@ final class DamagedLog {
                     null,
                     entry -> {
                         entries.add(TermIndex.valueOf(entry));
+                        bytesRead.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES);
                         if (entry.hasConfigurationEntry()) {
                             memberships.add(entry);
                         }
@@ -173,7 +202,9 @@ final class DamagedLog {
         } catch (RuntimeException e) {
             isWhole = false;
         }
-        return new Segment(path.getPath(), first, entries.getLast(), isWhole, memberships);
+        SegmentTail tail =
+                open ? SegmentTail.of(Files.readAllBytes(path.getPath()), bytesRead.get()) : SegmentTail.EMPTY;
+        return new Segment(path.getPath(), first, entries.getLast(), isWhole, tail, memberships);
     }
 
     /** The file with the members has no checksum, but is a copy of an entry. */

@@ -93,7 +93,7 @@ final class Joining {
         }
         return switch (RestartRule.decide(own.member(), reports, forced)) {
             case Decision.Join _ -> {
-                node.gate().open();
+                node.startVoting();
                 yield VOTING;
             }
             case Decision.GiveWay(Report kept) -> {
@@ -130,7 +130,7 @@ final class Joining {
             if (!leader.members().contains(own.member())) {
                 filledByNanos = System.nanoTime() + LONGEST_FILLING.toNanos();
             }
-            node.gate().open();
+            node.startVoting();
         }
         return CATCHING_UP;
     }

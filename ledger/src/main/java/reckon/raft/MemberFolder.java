@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import reckon.ledger.Replica;
 import reckon.plan.Json;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
 
@@ -119,7 +120,10 @@ final class MemberFolder {
                 throw new IOException("another process is using " + folder);
             }
             DamagedLog damage = new DamagedLog(folder);
-            setAside(damage.unusable());
+            if (damage.hasLostEntries()) {
+                writeDurably(lossMark(), new byte[0]);
+            }
+            setAside(damage.unusable(), damage.toBeCut());
             damage.mendTerm();
         } catch (OverlappingFileLockException e) {
             throw new IOException(folder + " is still in use", e);
@@ -135,20 +139,39 @@ final class MemberFolder {
         return aside;
     }
 
+    /** Whether damage has taken entries from its log since it last voted. A restart does not change that. */
+    boolean hasLostEntries() {
+        return Files.exists(lossMark());
+    }
+
+    void markCaughtUp() throws IOException {
+        Files.deleteIfExists(lossMark());
+    }
+
+    private Path lossMark() {
+        return directory.resolve("entries-lost");
+    }
+
     /** Keeps them for the operator. */
-    private void setAside(List<Path> files) throws IOException {
+    private void setAside(List<Path> moved, List<Path> copied) throws IOException {
+        List<Path> files = Lists.join(moved, copied);
         if (files.isEmpty()) {
             return;
         }
-        write(Label.of(id, false));
+        if (!moved.isEmpty()) {
+            write(Label.of(id, false));
+        }
         Path aside = Files.createDirectories(directory.resolve("damaged-" + System.currentTimeMillis()));
-        for (Path file : files) {
+        for (Path file : copied) {
+            Files.copy(file, aside.resolve(file.getFileName()));
+        }
+        for (Path file : moved) {
             Files.move(file, aside.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
             sync(Objects.requireNonNull(file.getParent()));
         }
         LoggerFactory.getLogger(MemberFolder.class)
                 .warn(
-                        "These files of the log are damaged or do not join up, and are now in {}: {}",
+                        "These files of the log are damaged or do not join up, and are kept in {}: {}",
                         aside,
                         files.stream().map(Path::getFileName).toList());
     }

@@ -1,6 +1,7 @@
 package reckon.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -49,6 +50,7 @@ final class RaftNode implements AutoCloseable {
     static final Duration LONGEST_WRITE = Duration.ofSeconds(10);
 
     private final Member self;
+    private final MemberFolder folder;
     private final boolean founder;
     private final Gate gate;
     private final LedgerMachine machine;
@@ -69,7 +71,7 @@ final class RaftNode implements AutoCloseable {
             throws IOException {
         // The library would end the process when its port is taken.
         ExitUtils.disableSystemExit();
-        MemberFolder folder = new MemberFolder(config);
+        folder = new MemberFolder(config);
         self = config.self();
         gate = new Gate(self.id(), absentees);
         succession = new Succession(self.id(), RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS, this::transferTo);
@@ -125,6 +127,15 @@ final class RaftNode implements AutoCloseable {
         return machine;
     }
 
+    void startVoting() {
+        try {
+            folder.markCaughtUp();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        gate.open();
+    }
+
     Report report() {
         TermIndex last = division.getRaftLog().getLastEntryTermIndex();
         SnapshotInfo snapshot = machine.getLatestSnapshot();
@@ -134,7 +145,7 @@ final class RaftNode implements AutoCloseable {
         return new Report(
                 self,
                 gate.isOpen(),
-                last == null && !founder,
+                (last == null && !founder) || folder.hasLostEntries(),
                 last == null ? -1 : last.getTerm(),
                 last == null ? -1 : last.getIndex(),
                 machine.read(view -> view.ledgerIds()),

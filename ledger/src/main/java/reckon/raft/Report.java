@@ -8,7 +8,7 @@ import java.util.Objects;
  * What a member tells its peers about itself.
  *
  * @param joined whether its gate is open
- * @param lost whether its disk has neither a log nor the mark of {@code init}
+ * @param lost whether its disk has neither a log nor the mark of {@code init}, or damage has shortened its log
  * @param ledgerIds all that its ledger has had, the present one last
  * @param members as its log has them
  * @param formerMembers those before, while a replacement has both in force

@@ -181,7 +181,7 @@ final class RestartRule {
                 .map(one -> one.member().id())
                 .sorted()
                 .collect(joining(", "));
-        return ("The folders of %s are empty, so acknowledged entries may be lost. Run '%s' to go on from what is"
+        return ("The folders of %s are empty or damaged, so acknowledged entries may be lost. Run '%s' to go on from what is"
                         + " left and from the warehouse. For a new cluster, run 'reckon coordinator init' first.")
                 .formatted(lost, RECOVERY);
     }

@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Command;
 
 /** Whichever file of its folder is damaged, a member catches up by itself and then counts for a majority. */
@@ -84,6 +86,47 @@ class DamagedFolderTest {
             cluster.start(wiped);
             cluster.awaitVoting();
             cluster.assertSeriesEverywhere(Map.of("early", 1L));
+        }
+    }
+
+    /** The folder is copied while the member runs, as a crash leaves it, since a stop would take a snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loneMemberThatLostAnAcknowledgedEntryWaitsForARecovery(boolean isTheLastEntry) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            for (int i = 0; i < ENTRIES; i++) {
+                cluster.commit(new Command.StartSeries("s" + i, 1));
+            }
+            Path crashed = root.resolve("crashed");
+            PathUtils.copyDirectory(cluster.folder("c0"), crashed);
+            cluster.stop("c0");
+            PathUtils.deleteDirectory(cluster.folder("c0"));
+            Files.move(crashed, cluster.folder("c0"));
+            Path segment = find(cluster.folder("c0"), OPEN_SEGMENT);
+            byte[] bytes = Files.readAllBytes(segment);
+            int last = IntStream.range(0, bytes.length)
+                    .filter(at -> bytes[at] != 0)
+                    .max()
+                    .orElseThrow();
+            flip(segment, isTheLastEntry ? last : last / 2);
+
+            for (int start = 0; start < 2; start++) {
+                cluster.start("c0");
+                ReplicatedLedger member = cluster.running.get("c0");
+                cluster.await("it names the damage", () -> {
+                    assertThat(member.standing().phase()).isNotEqualTo(Standing.Phase.VOTING);
+                    return member.standing().detail().contains("are empty or damaged");
+                });
+                cluster.stop("c0");
+            }
+            assertThat(cluster.folder("c0")).isDirectoryContaining("glob:**/damaged-*");
+
+            cluster.start("c0");
+            cluster.running.get("c0").recover().join();
+            cluster.awaitVoting();
+            cluster.stop("c0");
+            cluster.start("c0");
+            cluster.awaitVoting();
         }
     }
 
