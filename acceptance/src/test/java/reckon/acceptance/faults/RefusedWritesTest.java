@@ -2,11 +2,13 @@ package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -99,6 +101,13 @@ class RefusedWritesTest {
             assertThat(next).hasValue("");
 
             // A background check lists the versions too, and a slow read is sent twice. Either would use up one denial.
+            Wait.until("a single denial meets the repeat", () -> {
+                next.set(VERSIONS);
+                Optional<Throwable> answer = Optional.ofNullable(catchThrowable(() -> cluster.submit("monday", "INV")));
+                assertThat(next).hasValue("");
+                answer.ifPresent(failure -> assertThat(failure).hasMessageContaining("has a run, which is published"));
+                return answer.isPresent();
+            });
             deniesVersions.set(true);
             assertThatThrownBy(() -> cluster.submit("monday", "INV"))
                     .hasMessageContaining("has a run, which is published");

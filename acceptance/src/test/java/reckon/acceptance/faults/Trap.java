@@ -15,6 +15,7 @@ import com.sun.jdi.event.ClassPrepareEvent;
 import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.ClassPrepareRequest;
 import com.sun.jdi.request.EventRequest;
+import com.sun.jdi.request.EventRequestManager;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,14 +81,21 @@ final class Trap implements AutoCloseable {
     /** A paused worker lets its threads go once it is woken. */
     @Override
     public void close() {
-        for (VirtualMachine machine : machines.values()) {
-            Thread.ofPlatform().daemon().start(() -> {
-                try {
-                    machine.dispose();
-                } catch (VMDisconnectedException killed) {
-                    // Then there is nothing left to let go.
-                }
-            });
+        machines.forEach((worker, machine) -> {
+            Thread leaving = Thread.ofPlatform().daemon().start(() -> leave(machine));
+            Wait.until("the debugger has left " + worker, () -> !leaving.isAlive() || !worker.isAwake());
+        });
+    }
+
+    /** The breakpoints go first, so that no thread reaches one while the debugger leaves. */
+    private static void leave(VirtualMachine machine) {
+        try {
+            EventRequestManager requests = machine.eventRequestManager();
+            requests.deleteEventRequests(requests.classPrepareRequests());
+            requests.deleteAllBreakpoints();
+            machine.dispose();
+        } catch (VMDisconnectedException killed) {
+            // Then there is nothing left to let go.
         }
     }
 
