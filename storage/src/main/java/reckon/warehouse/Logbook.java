@@ -1,7 +1,5 @@
 package reckon.warehouse;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +27,6 @@ import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
 import reckon.s3.S3Store;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 
 /**
  * A warehouse's identity, and its own numbered list of what ledgers have done to it. Each number can be written once,
@@ -43,7 +40,8 @@ public final class Logbook {
     static final String IDENTITY = "identity.json";
     private static final String PREFIX = "log-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)-([0-9]{10})\\.json");
-    private static final StoredFormat FORMAT = new StoredFormat(3, 1);
+    private static final StoredFormat FORMAT = new StoredFormat(4, 1);
+    private static final SealedJson<Entry> FORM = new SealedJson<>(FORMAT, 4, "entry", Entry.class);
     private static final int LISTED_WHOLE = 128;
 
     /**
@@ -94,9 +92,6 @@ public final class Logbook {
     }
 
     private record Identity(int format, String id) {}
-
-    /** The files come last, so that most readers can stop before them. */
-    private record Stored(int format, Entry entry, List<OutputFile> files) {}
 
     private final Records records;
 
@@ -168,7 +163,7 @@ public final class Logbook {
 
     private Optional<Entry> unlessDamaged(String name, Map<String, String> damage) {
         try {
-            return Optional.of(read(name, false).entry());
+            return Optional.of(read(name, false).head());
         } catch (ReckonException e) {
             if (!isDamage(e)) {
                 throw e;
@@ -209,8 +204,8 @@ public final class Logbook {
     private boolean holds(WarehouseMark mark, Predicate<Entry> isIt) {
         String name = nameOf(mark.warehouseId(), mark.entry());
         try {
-            return records.parse(name, in -> parse(in, name, false))
-                    .filter(stored -> isIt.test(stored.entry()))
+            return records.parse(name, in -> FORM.read(in, name, false))
+                    .filter(stored -> isIt.test(stored.head()))
                     .isPresent();
         } catch (ReckonException e) {
             if (!isDamage(e)) {
@@ -281,7 +276,7 @@ public final class Logbook {
     }
 
     private Optional<Entry> write(Entry entry, List<OutputFile> files) {
-        byte[] bytes = Json.TEXT.writeValueAsBytes(new Stored(FORMAT.version(), entry, files));
+        byte[] bytes = Json.TEXT.writeValueAsBytes(FORM.of(entry, files));
         return records.create(nameOf(entry), bytes) || holds(entry) ? Optional.of(entry) : Optional.empty();
     }
 
@@ -297,21 +292,8 @@ public final class Logbook {
         return Collections.unmodifiableSortedMap(all);
     }
 
-    private Stored read(String name, boolean withFiles) {
-        return records.parse(name, in -> parse(in, name, withFiles)).orElseThrow(() -> vanished(name));
-    }
-
-    private static Stored parse(InputStream in, String name, boolean withFiles) throws IOException {
-        try (JsonParser parser = Json.TEXT.createParser(in)) {
-            parser.nextToken();
-            FORMAT.check(Manifest.field(parser, "format", Integer.class, name), name);
-            return new Stored(
-                    FORMAT.version(),
-                    Manifest.field(parser, "entry", Entry.class, name),
-                    withFiles ? List.of(Manifest.field(parser, "files", OutputFile[].class, name)) : List.of());
-        } catch (JacksonException e) {
-            throw Manifest.damaged(name, e);
-        }
+    private SealedJson.Contents<Entry> read(String name, boolean withFiles) {
+        return records.parse(name, in -> FORM.read(in, name, withFiles)).orElseThrow(() -> vanished(name));
     }
 
     private static ReckonException vanished(String name) {

@@ -1,11 +1,9 @@
 package reckon.warehouse;
 
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import reckon.plan.Json;
 import reckon.plan.Receipt;
@@ -13,22 +11,16 @@ import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DeserializationFeature;
 
 /**
- * The stored description of a published run. The files come last, so that listing the receipts need not read them.
+ * The stored description of a published run.
  *
  * @param files in a folder, relative to the run's; on an object store, whole addresses
  */
-record Manifest(int format, Receipt receipt, List<OutputFile> files) {
+record Manifest(Receipt receipt, List<OutputFile> files) {
     static final String FILE_NAME = "_run.json";
-    private static final StoredFormat FORMAT = new StoredFormat(4, 1);
-
-    Manifest(Receipt receipt, List<OutputFile> files) {
-        this(FORMAT.version(), receipt, files);
-    }
+    private static final SealedJson<Receipt> FORM =
+            new SealedJson<>(new StoredFormat(5, 1), 5, "receipt", Receipt.class);
 
     /** What keeps the place of a run that is retired or void. A reader who takes it for a manifest finds no files. */
     static Manifest marker(Receipt ended) {
@@ -51,49 +43,17 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
     }
 
     byte[] bytes() {
-        return Json.TEXT.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+        return Json.TEXT.writerWithDefaultPrettyPrinter().writeValueAsBytes(FORM.of(receipt, files));
     }
 
     static Manifest read(InputStream in, String location, boolean withFiles) throws IOException {
-        try (JsonParser parser = Json.TEXT.createParser(in)) {
-            parser.nextToken();
-            FORMAT.check(field(parser, "format", Integer.class, location), location);
-            Receipt receipt = field(parser, "receipt", Receipt.class, location);
-            if (Stream.of(receipt.runId(), receipt.key(), receipt.drawn(), receipt.seriesEnds())
-                    .anyMatch(Objects::isNull)) {
-                throw damaged(location, "its receipt is not complete");
-            }
-            return new Manifest(
-                    receipt, withFiles ? List.of(field(parser, "files", OutputFile[].class, location)) : List.of());
-        } catch (JacksonException e) {
-            throw damaged(location, e);
+        SealedJson.Contents<Receipt> stored = FORM.read(in, location, withFiles);
+        Receipt receipt = stored.head();
+        if (Stream.of(receipt.runId(), receipt.key(), receipt.drawn(), receipt.seriesEnds())
+                .anyMatch(Objects::isNull)) {
+            throw SealedJson.damaged(location, "its receipt is not complete");
         }
-    }
-
-    /** A stream that broke says nothing about the file. */
-    static ReckonException damaged(String location, JacksonException failure) throws IOException {
-        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof IOException broken && !(cause instanceof CharConversionException)) {
-                throw broken;
-            }
-        }
-        return damaged(location, failure.getOriginalMessage());
-    }
-
-    private static ReckonException damaged(String location, String how) {
-        return new ReckonException(ReckonException.Kind.DATA, location + " is damaged: " + how);
-    }
-
-    static <T> T field(JsonParser parser, String name, Class<T> type, String location) {
-        if (!name.equals(parser.nextName())) {
-            throw damaged(location, "it lacks '" + name + "'");
-        }
-        parser.nextToken();
-        T value = Json.TEXT
-                .readerFor(type)
-                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                .readValue(parser);
-        return Optional.ofNullable(value).orElseThrow(() -> damaged(location, "it lacks '" + name + "'"));
+        return new Manifest(receipt, stored.files());
     }
 
     /** A run may have been moved or copied to another key's place, and some file systems ignore case. */

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import reckon.input.store.StoreRefusal;
 import reckon.ledger.Run;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
@@ -30,7 +31,7 @@ public final class MissingRuns {
         }
     }
 
-    /** A look that is refused shows nothing, and a damaged manifest is found by the comparison. */
+    /** A look that is refused shows nothing. A manifest whose list is damaged names no file for certain. */
     private static boolean lacksAFile(Run run, Warehouse warehouse) {
         try {
             return !warehouse.shows(run.receipt("", 0, Collections.emptySortedMap()));
@@ -38,7 +39,7 @@ public final class MissingRuns {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
             }
-            return false;
+            return !StoreRefusal.caused(e);
         }
     }
 
