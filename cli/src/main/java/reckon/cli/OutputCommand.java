@@ -3,22 +3,18 @@ package reckon.cli;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import reckon.client.Client;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "output", description = "Prints the folder of a published run, or its files on an object store.")
+@Command(
+        name = "output",
+        description = "Checks every byte of a published run, and prints its folder, or its files on an object store.")
 final class OutputCommand extends KeyCommand {
-    @Option(names = "--verify", description = "Have the workers check every byte of the run first.")
-    boolean verify;
-
     @Override
     public Integer call() throws IOException {
-        JsonNode output = cluster.with(
-                        ClusterOptions.PATIENCE,
-                        client -> client.poll(Client.runPath(key) + (verify ? "/output/verified" : "/output")))
+        JsonNode output = cluster.with(ClusterOptions.PATIENCE, client -> client.poll(Client.runPath(key) + "/output"))
                 .orElseThrow(() ->
                         new ReckonException(ReckonException.Kind.DATA, "no run is published under the key " + key));
         if (output.has("notice")) {

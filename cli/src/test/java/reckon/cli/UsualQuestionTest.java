@@ -60,6 +60,6 @@ class UsualQuestionTest {
                         .orElseThrow())
                 .usingRecursiveComparison()
                 .isEqualTo(expected);
-        assertThat(UsualQuestion.parse(List.of("output", "k", "--verify"))).isEmpty();
+        assertThat(UsualQuestion.parse(List.of("output", "k", "--unknown"))).isEmpty();
     }
 }

@@ -92,8 +92,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/analysis", request -> analysis(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
-                Route.slowGet("/v1/runs/*/output", request -> output(request.argument(), false)),
-                Route.slowGet("/v1/runs/*/output/verified", request -> output(request.argument(), true)),
+                Route.slowGet("/v1/runs/*/output", request -> output(request.argument())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
                         .openTo(TokenRole.SUBMITTER),
                 Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
@@ -226,34 +225,30 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         return services.majority().read(find);
     }
 
-    private Optional<Output> output(String key, boolean verify) {
+    private Optional<Output> output(String key) {
         // A ledger that is behind its warehouse would deny runs that are published.
         Leadership leader = leadership.get();
         leader.publisher().requireInStep();
-        if (verify
-                && services.majority()
-                        .readFresh(view -> view.run(key))
-                        .filter(Run::isTrial)
-                        .isPresent()) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE, "'" + key + "' is a trial, and only a published run can be verified.");
-        }
         // The caller may have seen the manifest a moment before the ledger calls the run published.
         var _ = awaitEnd(
                 leader, view -> view.run(key).filter(run -> run.state() == Run.State.COMMITTED), LONGEST_PUBLICATION);
         RunChecks checks = leader.admission().checks;
-        return leader.publisher().reading(() -> checkedOutput(key, run -> checks.checkedManifestOf(run, verify)));
+        return leader.publisher().reading(() -> checkedOutput(key, checks));
     }
 
-    private Optional<Output> checkedOutput(String key, Function<Run, Optional<Warehouse.Published>> manifest) {
+    private Optional<Output> checkedOutput(String key, RunChecks checks) {
         Optional<Run> latest = services.majority().readFresh(view -> view.run(key));
         if (latest.isPresent() && latest.get().state() == Run.State.TRIED) {
             return TrialOutput.of(services.warehouseAddress(), latest.get().id())
                     .find()
-                    .map(found -> Output.of(key, found.location(), found.files(), Trials.NOTICE));
+                    .map(found -> {
+                        checks.requireUnchanged(latest.get(), found);
+                        return Output.of(key, found.location(), found.files(), Trials.NOTICE);
+                    });
         }
+        latest.ifPresent(checks::requireUnchanged);
         return latest.filter(Run::hasTables)
-                .flatMap(manifest)
+                .flatMap(run -> services.warehouse().find(run.key()))
                 .map(published -> Output.of(key, published.location(), published.files(), null));
     }
 

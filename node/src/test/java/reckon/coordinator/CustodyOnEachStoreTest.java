@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -127,13 +128,19 @@ class CustodyOnEachStoreTest {
                     keeper.services,
                     new WorkerReads(
                             () -> List.of(worker),
+                            () -> true,
                             (_, files) -> CompletableFuture.completedFuture(
                                     Optional.of(PublishedFile.summed(keeper.services.warehouseAddress(), files)))));
-            checks.requireSound(keeper.run("monday"));
+            checks.requireUnchanged(keeper.run("monday"));
+            RunChecks alone = new RunChecks(
+                    keeper.services,
+                    new WorkerReads(() -> fail("no worker is up"), () -> false, (_, _) -> fail("no worker is up")));
+            alone.requireUnchanged(keeper.run("monday"));
 
             shelf.write(
                     shelf.open().find("monday").orElseThrow().files().getFirst().location(), "Monday");
-            assertThatThrownBy(() -> checks.requireSound(keeper.run("monday"))).hasMessageContaining("has changed");
+            assertThatThrownBy(() -> alone.requireUnchanged(keeper.run("monday")))
+                    .hasMessageContaining("has changed");
             assertThatThrownBy(() -> checks.requireUnchanged(keeper.run("monday")))
                     .hasMessageContaining("has changed");
         }

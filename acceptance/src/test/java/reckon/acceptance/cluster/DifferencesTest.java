@@ -120,6 +120,19 @@ class DifferencesTest {
     }
 
     @Test
+    void outputHandsOnNoTrialThatHasLostOrChangedAFile() throws IOException {
+        String trial = tried("CREATE TABLE frail AS SELECT 1 AS i");
+        Path table = Path.of(cluster.call("output", trial).expect(0).out().strip(), "frail");
+        Path file = table.resolve(table.toFile().list()[0]);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[20] ^= 1;
+        Files.write(file, bytes);
+        assertThat(cluster.call("output", trial).expect(1).err()).contains("Run the trial again");
+        Files.delete(file);
+        assertThat(cluster.call("output", trial).expect(1).err()).contains("Run the trial again");
+    }
+
+    @Test
     void aMistakeIsRefusedAndNoOtherPipelineReadsATrial() {
         String sql = "CREATE TABLE plain AS SELECT 1 AS i";
         cluster.run("plain", sql).expect(0);
@@ -131,7 +144,6 @@ class DifferencesTest {
                         .expect(2)
                         .err())
                 .contains("column j");
-        assertThat(cluster.call("output", trial, "--verify").expect(2).err()).contains("is a trial");
         assertThat(cluster.run("checked", sql + "; FROM plain")
                         .expect(1)
                         .json()

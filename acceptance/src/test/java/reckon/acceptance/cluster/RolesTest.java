@@ -48,7 +48,6 @@ class RolesTest {
                     "GET /v1/runs/X/detail",
                     "GET /v1/runs/X/differences",
                     "GET /v1/runs/X/output",
-                    "GET /v1/runs/X/output/verified",
                     "GET /v1/runs/X/record",
                     "GET /v1/indexes",
                     "GET /v1/namespaces",

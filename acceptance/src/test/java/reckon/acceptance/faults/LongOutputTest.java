@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** Each leader would read a run from its start, so the leadership must not go round while writes hang for all. */
 @Execution(ExecutionMode.CONCURRENT)
 class LongOutputTest {
-    private static final String OUTPUT = "/v1/runs/night/output/verified";
+    private static final String OUTPUT = "/v1/runs/night/output";
     private static final String PARQUET = "GET [^?]*\\.parquet.*";
     private static final int BEYOND_A_LEADERS_PATIENCE_MILLIS = 16_000;
 

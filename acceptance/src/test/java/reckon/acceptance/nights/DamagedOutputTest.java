@@ -41,7 +41,6 @@ class DamagedOutputTest {
         flip(file);
         JsonNode read = office.submit("reader", reader);
         assertThat(read.path("error").asString("")).as("%s", read).contains("first/t/part-00000.parquet");
-        assertThat(office.output("first", "--verify").expect(1).err()).contains("has changed since it was published");
         assertThat(office.output("first").expect(1).err()).contains("has changed since it was published");
         assertThat(office.status(office.key("first")).orElseThrow().toString()).contains("missing", "has changed");
         assertThat(office.refusal("first", sql)).contains("has changed since it was published");
@@ -49,6 +48,17 @@ class DamagedOutputTest {
         flip(file);
         office.output("first").expect(0);
         office.publish("reader", reader);
+    }
+
+    @Test
+    void aRepeatedKeyIsTheFirstToMeetAFlippedBit(Office office) throws IOException {
+        String sql = "CREATE TABLE t AS SELECT hash(range) >> 1 AS id FROM range(50000);";
+        Path file = Path.of(office.publish("first", sql).path("output").asString(), "t", "part-00000.parquet");
+        office.output("first").expect(0);
+        flip(file);
+        assertThat(office.refusal("first", sql)).contains("has changed since it was published");
+        flip(file);
+        office.output("first").expect(0);
     }
 
     @Test

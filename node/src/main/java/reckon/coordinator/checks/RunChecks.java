@@ -3,6 +3,7 @@ package reckon.coordinator.checks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.coordinator.Services;
@@ -16,9 +17,9 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
-import reckon.plan.night.Night;
 import reckon.warehouse.FileVersion;
 import reckon.warehouse.LateChecksums;
+import reckon.warehouse.TrialOutput;
 import reckon.warehouse.Warehouse;
 
 /** Compares published runs with their manifests, and keeps the outcome in the ledger. Safe for any thread; it blocks. */
@@ -34,47 +35,54 @@ public final class RunChecks {
         this.reads = reads;
     }
 
-    /**
-     * Fails, naming the file, unless each has the size and version that it was written or last checked with. Only a run with
-     * other versions, as after a copy, or one that was found damaged, is read.
-     */
+    /** Fails, naming the file, unless every byte of its tables is as it was published. */
     public void requireUnchanged(Run run) {
         if (run.hasTables()) {
-            var _ = checkedManifestOf(run, false);
-        }
-    }
-
-    /** Its manifest, if it is visible, after {@link #requireSound} or else {@link #requireUnchanged}. */
-    public Optional<Warehouse.Published> checkedManifestOf(Run run, boolean everyByte) {
-        if (run.hasTables() && !everyByte) {
-            Warehouse.Published published = PublishedFile.manifestOf(warehouse, run.key(), run.id());
-            if (needsNoReading(run, published)) {
-                return Optional.of(published);
-            }
-        }
-        requireSound(run);
-        return warehouse.find(run.key());
-    }
-
-    private boolean needsNoReading(Run run, Warehouse.Published published) {
-        List<String> versions = versionsOf(published);
-        boolean isAsWritten = versions.equals(Lists.map(published.files(), FileVersion::asWritten));
-        Optional<RunCheck> last = lastCheckOf(run);
-        boolean isAsChecked = last.filter(check -> check.versions().equals(Night.hashOf(versions)))
-                .isPresent();
-        return (isAsWritten || isAsChecked)
-                && last.filter(check -> !check.damage().isEmpty()).isEmpty();
-    }
-
-    /** Fails, naming the file, unless the workers find every byte of its tables as it was published. */
-    public void requireSound(Run run) {
-        if (run.hasTables()) {
             shared.perform(run.id(), headway -> {
-                String damage = check(run, headway).damage();
+                String damage = damageOfTables(run, files -> summedAnyhow(files, headway));
+                note(run, damage);
                 if (!damage.isEmpty()) {
                     throw new ReckonException(ReckonException.Kind.DATA, damage);
                 }
             });
+        }
+    }
+
+    /** Likewise for a trial, of which the ledger keeps no outcome. */
+    public void requireUnchanged(Run trial, TrialOutput.Found found) {
+        List<PublishedFile> files = Lists.map(
+                found.files(),
+                file -> new PublishedFile(trial.key(), found.pathOf().apply(file), file));
+        shared.perform(trial.id(), headway -> {
+            if (!damageIn(() -> summedAnyhow(files, headway)).isEmpty()) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "A file of trial '%s' is missing from %s, or has changed. Run the trial again."
+                                .formatted(trial.key(), found.location()));
+            }
+        });
+    }
+
+    /** Whoever waits for a run must get it while no worker can read it. */
+    private List<OutputFile> summedAnyhow(List<PublishedFile> files, Runnable headway) {
+        if (reads.isAnyoneUp().getAsBoolean()) {
+            try {
+                return reads.summed(files, headway);
+            } catch (ReckonException e) {
+                if (isDamage(e)) {
+                    throw e;
+                }
+            }
+        }
+        return WorkerReads.onThisNode(services.warehouseAddress(), files, headway);
+    }
+
+    /** The time stays that of the last check which read the claims too. */
+    private void note(Run run, String damage) {
+        RunCheck last = lastCheckOf(run).orElse(new RunCheck(run.id(), 0, "", ""));
+        if (!last.damage().equals(damage)) {
+            services.majority()
+                    .apply(new Command.Check(new RunCheck(run.id(), last.atMillis(), damage, last.lostClaims())));
         }
     }
 
@@ -84,25 +92,30 @@ public final class RunChecks {
 
     /** @param beforeEachWave as in {@link WorkerReads} */
     RunCheck check(Run run, Runnable beforeEachWave) {
-        StringBuilder versions = new StringBuilder();
-        String damage = damageIn(() -> {
-            if (run.hasTables()) {
-                Warehouse.Published published = PublishedFile.manifestOf(warehouse, run.key(), run.id());
-                versions.append(Night.hashOf(versionsOf(published)));
-                List<OutputFile> summed = reads.summed(PublishedFile.allOf(published), beforeEachWave);
-                if (LateChecksums.areLacking(published)) {
-                    new LateChecksums(warehouse.records()).keep(published, summed);
-                }
-            }
-        });
+        String damage = damageOfTables(run, files -> reads.summed(files, beforeEachWave));
         String lostClaims = claimsOf(run).stream()
                 .map(claims -> damageOf(run.key(), claims, beforeEachWave))
                 .filter(cause -> !cause.isEmpty())
                 .findFirst()
                 .orElse("");
-        RunCheck check = new RunCheck(run.id(), System.currentTimeMillis(), versions.toString(), damage, lostClaims);
+        RunCheck check = new RunCheck(run.id(), System.currentTimeMillis(), damage, lostClaims);
         services.majority().apply(new Command.Check(check));
         return check;
+    }
+
+    private String damageOfTables(Run run, Function<List<PublishedFile>, List<OutputFile>> read) {
+        return damageIn(() -> {
+            if (run.hasTables()) {
+                Warehouse.Published published = PublishedFile.manifestOf(warehouse, run.key(), run.id());
+                List<PublishedFile> files = PublishedFile.allOf(published);
+                List<Optional<FileVersion>> listed = warehouse.versionsOf(published);
+                IntStream.range(0, files.size()).forEach(i -> files.get(i).requireSize(listed.get(i)));
+                List<OutputFile> summed = read.apply(files);
+                if (LateChecksums.areLacking(published)) {
+                    new LateChecksums(warehouse.records()).keep(published, summed);
+                }
+            }
+        });
     }
 
     private String damageOf(String key, Claims claims, Runnable beforeEachWave) {
@@ -116,12 +129,16 @@ public final class RunChecks {
     }
 
     /** A store that is away, or refuses, is no news of the run. */
+    private static boolean isDamage(ReckonException failure) {
+        return failure.kind() == ReckonException.Kind.DATA && !StoreRefusal.caused(failure);
+    }
+
     private static String damageIn(Runnable check) {
         try {
             check.run();
             return "";
         } catch (ReckonException e) {
-            if (e.kind() != ReckonException.Kind.DATA || StoreRefusal.caused(e)) {
+            if (!isDamage(e)) {
                 throw e;
             }
             return e.getMessage();
@@ -130,14 +147,6 @@ public final class RunChecks {
 
     private List<Claims> claimsOf(Run run) {
         return services.majority().read(view -> view.published().indexes().heldBy(run));
-    }
-
-    private List<String> versionsOf(Warehouse.Published published) {
-        List<PublishedFile> files = PublishedFile.allOf(published);
-        List<Optional<FileVersion>> found = warehouse.versionsOf(published);
-        return IntStream.range(0, files.size())
-                .mapToObj(i -> files.get(i).requireSize(found.get(i)).version())
-                .toList();
     }
 
     private Optional<RunCheck> lastCheckOf(Run run) {

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import reckon.input.Parallel;
 import reckon.input.catalog.PublishedFile;
 import reckon.plan.Lists;
@@ -23,9 +25,9 @@ import reckon.site.RemoteSites;
  * Has the workers read published files whole, in waves of one share for each machine. A share that fails, or seems
  * damaged, is given to other machines, since the fault may be its reader's. Its methods block.
  *
- * @param workers gives at least one, or fails
+ * @param workers waits for at least one, or fails
  */
-public record WorkerReads(Supplier<List<WorkerInfo>> workers, Reader reader) {
+public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier isAnyoneUp, Reader reader) {
     /** As {@link RemoteSites#sum}. */
     public interface Reader {
         CompletableFuture<Optional<List<OutputFile>>> sum(String address, List<PublishedFile> files);
@@ -68,6 +70,17 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, Reader reader) {
             }
         }
         return Lists.map(files, file -> Objects.requireNonNull(summed.get(file)));
+    }
+
+    /** As {@link #summed}, without any worker. */
+    static List<OutputFile> onThisNode(String warehouse, List<PublishedFile> files, Runnable beforeEachShare) {
+        List<OutputFile> summed = new ArrayList<>();
+        for (Share share : sharesOf(files)) {
+            beforeEachShare.run();
+            summed.addAll(PublishedFile.summed(warehouse, share.files));
+        }
+        IntStream.range(0, files.size()).forEach(i -> files.get(i).requireSame(summed.get(i)));
+        return summed;
     }
 
     private List<Asked> ask(Deque<Share> waiting, List<WorkerInfo> readers) {

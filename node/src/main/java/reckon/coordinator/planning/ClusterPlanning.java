@@ -146,7 +146,10 @@ public final class ClusterPlanning {
     }
 
     public WorkerReads workerReads(SchedulerHost scheduler) {
-        return new WorkerReads(() -> awaitWorkers(scheduler), sites::sum);
+        return new WorkerReads(
+                () -> awaitWorkers(scheduler),
+                () -> scheduler.workers().stream().anyMatch(WorkerView::alive),
+                sites::sum);
     }
 
     /** Input on the workers' disks is that of the machines which are up now. */

@@ -183,7 +183,7 @@ public record PublishedFile(String key, String path, OutputFile written) {
         return new ReckonException(
                 DATA,
                 ("The claims of run '%1$s' in the unique index %2$s cannot be read: %3$s. Restore them from a backup, or"
-                                + " build them again with `reckon index adopt --run %1$s`. `reckon index forget %2$s --run %1$s`"
+                                + " build them again with `reckon index adopt FILE --run %1$s`. `reckon index forget %2$s --run %1$s`"
                                 + " goes on without them, so that its rows could be billed again.")
                         .formatted(key, index, cause));
     }
