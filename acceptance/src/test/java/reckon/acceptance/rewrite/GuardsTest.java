@@ -1,17 +1,17 @@
 package reckon.acceptance.rewrite;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.Stream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
@@ -33,27 +33,27 @@ class GuardsTest {
             List.of(InProcess.OPTIONS, InProcess.OPTIONS.withRowsPerTask(100_000));
 
     /** Each keeps the columns of v and needs its charge, and none has a condition of its own that leaves shipment 7 out. */
-private static final List<String> STEPS = List.of(
- "FROM v WHERE charge > 0",
- "FROM v WHERE kg < 9",
- "FROM v WHERE charge > 9 OR kg = 1",
- "SELECT * REPLACE (if(base_fee > 0, charge, 0) AS charge) FROM v",
- "SELECT * REPLACE (coalesce(kg, charge) AS charge) FROM v",
- "SELECT v.* FROM v JOIN due USING (id)",
- "SELECT v.* FROM due LEFT JOIN v ON due.id = v.id",
- "SELECT v.* FROM v JOIN tariffs USING (lane)",
- "SELECT v.* FROM v LEFT JOIN tariffs t USING (lane) WHERE t.per_kg > 0",
- "FROM v WHERE id IN (FROM due)",
- "FROM v ANTI JOIN due USING (id)",
- "FROM v WHERE EXISTS (FROM tariffs t WHERE t.base_fee = v.base_fee)",
- "SELECT id, lane, kg, base_fee, sum(charge) AS charge FROM v GROUP BY ALL",
- "SELECT DISTINCT * FROM v",
- "SELECT * REPLACE (max(charge) OVER (PARTITION BY lane, kg) AS charge) FROM v",
- "FROM v QUALIFY row_number() OVER (PARTITION BY kg ORDER BY charge) = 1",
- "FROM v ORDER BY charge LIMIT 5",
- "FROM v UNION ALL FROM v WHERE kg = 1");
+    private static final List<String> STEPS = List.of(
+            "FROM v WHERE charge > 0",
+            "FROM v WHERE kg < 9",
+            "FROM v WHERE charge > 9 OR kg = 1",
+            "SELECT * REPLACE (if(base_fee > 0, charge, 0) AS charge) FROM v",
+            "SELECT * REPLACE (coalesce(kg, charge) AS charge) FROM v",
+            "SELECT v.* FROM v JOIN due USING (id)",
+            "SELECT v.* FROM due LEFT JOIN v ON due.id = v.id",
+            "SELECT v.* FROM v JOIN tariffs USING (lane)",
+            "SELECT v.* FROM v LEFT JOIN tariffs t USING (lane) WHERE t.per_kg > 0",
+            "FROM v WHERE id IN (FROM due)",
+            "FROM v ANTI JOIN due USING (id)",
+            "FROM v WHERE EXISTS (FROM tariffs t WHERE t.base_fee = v.base_fee)",
+            "SELECT id, lane, kg, base_fee, sum(charge) AS charge FROM v GROUP BY ALL",
+            "SELECT DISTINCT * FROM v",
+            "SELECT * REPLACE (max(charge) OVER (PARTITION BY lane, kg) AS charge) FROM v",
+            "FROM v QUALIFY row_number() OVER (PARTITION BY kg ORDER BY charge) = 1",
+            "FROM v ORDER BY charge LIMIT 5",
+            "FROM v UNION ALL FROM v WHERE kg = 1");
 
-private static InProcess engine;
+    private static InProcess engine;
 
     @BeforeAll
     static void writeInput(@TempDir Path folder) {
@@ -101,18 +101,25 @@ private static InProcess engine;
     }
 
     static Stream<String> randomSteps() {
- Random random = new Random(0);
- return Stream.generate(() -> random.ints(3, 0, STEPS.size()).mapToObj(STEPS::get)
-   .reduce("SELECT id, lane, kg, base_fee, charge FROM priced", (rows, step) -> "WITH v AS (" + rows + ") " + step)).limit(Integer.getInteger("fuzz.seeds", 40));
-}
+        Random random = new Random(0);
+        return Stream.generate(() -> random.ints(3, 0, STEPS.size())
+                        .mapToObj(STEPS::get)
+                        .reduce(
+                                "SELECT id, lane, kg, base_fee, charge FROM priced",
+                                (rows, step) -> "WITH v AS (" + rows + ") " + step))
+                .limit(Integer.getInteger("fuzz.seeds", 40));
+    }
 
-@ParameterizedTest
-@MethodSource("randomSteps")
-void whateverStepsFollow(String query) {
- anUnpricedShipmentFailsTheRun(query);
-}
+    @ParameterizedTest
+    @MethodSource("randomSteps")
+    void whateverStepsFollow(String query) {
+        anUnpricedShipmentFailsTheRun(query);
+    }
 
-@ParameterizedTest @ValueSource( strings = { "SELECT sum(charge) FROM priced WHERE id < 2",
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(charge) FROM priced WHERE id < 2",
                 "SELECT sum(charge) FROM priced WHERE charge > 0 AND id < 2",
                 "SELECT sum(charge) FROM priced JOIN tariffs USING (lane) WHERE id::INTEGER < 2",
                 "SELECT sum(per_kg * kg + base_fee) FROM checked WHERE id < 2",

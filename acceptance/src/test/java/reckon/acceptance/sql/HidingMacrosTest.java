@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.sql.bind.RejectTable;
+import reckon.sql.index.AdoptionSql;
 
 /** A macro with a built-in function's name serves the calls that the user wrote, and none of Reckon's. */
 class HidingMacrosTest {
@@ -58,6 +60,15 @@ class HidingMacrosTest {
         engine.run(RejectTable.addTo(sql, 1), InProcess.OPTIONS);
         assertThatThrownBy(() -> engine.run(RejectTable.addTo(sql, 0), InProcess.OPTIONS))
                 .hasMessageContaining("The first is in a.csv");
+    }
+
+    @Test
+    void anAdoptionsOwnStatementsGetTheFunctions() {
+        String sql =
+                AdoptionSql.asItRan("night.sql", MACROS, Instant.EPOCH) + "CREATE TABLE r AS SELECT min(id) FROM t";
+        assertThat(RunningCluster.rows(
+                        "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
+                .containsExactly("1");
     }
 
     @Test

@@ -21,6 +21,7 @@ import reckon.sql.dialect.Clock;
 import reckon.sql.script.Definition;
 import reckon.sql.script.FileReads;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
 
 /** Writes the pipelines that compute the claims of runs which did not declare an index. */
@@ -69,7 +70,11 @@ public final class AdoptionSql {
     public static String asItRan(String fileName, String sql, Instant admitted) {
         try {
             return "CREATE MACRO " + NO_NUMBER + "(series, n) AS CAST(n AS BIGINT);\n"
-                    + String.join("", Lists.map(Script.parse(sql), each -> restated(each, new Clock(admitted))));
+                    + String.join(
+                            "",
+                            Lists.map(
+                                    HidingMacros.renamed(Script.parse(sql)),
+                                    each -> restated(each, new Clock(admitted))));
         } catch (Refusal refusal) {
             throw refusal.in(fileName, 1);
         }
