@@ -24,6 +24,12 @@ Only the last was built.
 - The first version asked for a skip after every run of a neighbour that shared an index. Now a skip also holds for later runs of that
   kind, unless that kind was ever adopted, or is the pipeline itself without the index.
 - A run that stood beside the index before the upgrade stops nothing, so running pipelines need no step. It is listed as excused.
+- "First use" first meant that no look-alike had declared the index. A pipeline could then join its neighbour's index without its old
+  nights. Now an earlier run with the index must have shared as much with the run as the pipeline does.
+- Tests of two pipelines found that a forgotten adoption counted as settled before any run had the index, and that two pipelines
+  which had skipped each other still refused the second one's first night. Both are mended.
+- `EditedPipelinesTest` edits two pipelines over 2,000 nights, with refusals, adoptions, `forget`, `void` and a rebuilt ledger. It drives
+  the ledger alone, with keys of days. `SeasonsTest` drives a real cluster, and edits no names.
 - An adoption from old input computes the published tables again and compares them. Numbers and random values are left out, and a
   DOUBLE is compared as a FLOAT, because its last digits depend on the release.
 

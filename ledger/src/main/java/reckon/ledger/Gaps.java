@@ -5,8 +5,9 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
 
@@ -75,7 +76,7 @@ public record Gaps(PublishedRuns published, String index) {
         if (alike.isEmpty()) {
             return alike;
         }
-        Set<Kind> neighbours = neighboursOf(pipeline, alike);
+        Set<Kind> neighbours = neighboursOf(pipeline, Lists.filter(alike, run -> hasRunBeside(run, own)));
         List<String> foreign = Lists.filter(
                 published.indexes().names(),
                 other -> !pipeline.use().declared().contains(other)
@@ -83,9 +84,11 @@ public record Gaps(PublishedRuns published, String index) {
                         && skipsARunOf(other, index));
         return Lists.filter(
                 alike,
-                run -> lastAlike(run) == null
+                run -> isNewTo(run, own)
                         ? Collections.disjoint(run.profile().use().declared(), foreign)
-                        : !hasRunBeside(run) && !neighbours.contains(Kind.of(run)) && mayBeANightBetween(run, own));
+                        : !hasRunBeside(run, own)
+                                && !neighbours.contains(Kind.of(run))
+                                && mayBeANightBetween(run, own));
     }
 
     /** Until a run has declared the index, forgetting only takes an adoption back. */
@@ -108,11 +111,11 @@ public record Gaps(PublishedRuns published, String index) {
 
     /**
      * The kinds of run that are known to be another pipeline's, so that they do not stop this one night after night. One
-     * of them was skipped or has run beside the index, none was adopted, and they differ by more than a missing index.
+     * of them was skipped or has run beside it, none was adopted, and they differ by more than a missing index.
      */
-    private Set<Kind> neighboursOf(RunProfile pipeline, List<Run> alike) {
+    private Set<Kind> neighboursOf(RunProfile pipeline, List<Run> beside) {
         Set<Kind> kinds = new HashSet<>(kindsWith(Indexes.Origin.SKIPPED));
-        alike.stream().filter(this::hasRunBeside).map(Kind::of).forEach(kinds::add);
+        kinds.addAll(Lists.map(beside, Kind::of));
         kinds.removeAll(kindsWith(Indexes.Origin.ADOPTED));
         kinds.removeIf(kind -> kind.look.equals(Look.of(pipeline, List.of()))
                 && pipeline.use().declared().containsAll(kind.indexes));
@@ -137,21 +140,34 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** The standing runs without an entry that look like a run which has declared the index, oldest first. */
     public List<Run> all() {
-        return Lists.filter(published.indexes().withoutEntry(index), run -> lastAlike(run) != null);
+        return Lists.filter(
+                published.indexes().withoutEntry(index),
+                run -> lastDeclaring(Look.of(run)::isLike).isPresent());
     }
 
-    /** The latest run that has declared the index and looks like this one. Without one, the index is new to it. */
-    private @Nullable Run lastAlike(Run run) {
-        Look look = Look.of(run);
+    private Optional<Run> lastDeclaring(Predicate<Look> wanted) {
         return declaring().reversed().stream()
-                .filter(declaring -> look.isLike(Look.of(declaring)))
-                .findFirst()
-                .orElse(null);
+                .filter(run -> wanted.test(Look.of(run)))
+                .findFirst();
     }
 
-    private boolean hasRunBeside(Run run) {
-        Run last = lastAlike(run);
-        return last != null && run.state().isCommitted() && PublishedRuns.IN_TURNS.compare(run, last) < 0;
+    /** Whether no run with the index has been as like this one as the pipeline is, which may be joining another's index. */
+    private boolean isNewTo(Run run, Look own) {
+        Look look = Look.of(run);
+        List<String> common = Lists.filter(List.copyOf(look.tables), own.tables::contains);
+        // A run with an index guards its series itself, and two pipelines may begin each year's together.
+        boolean bySeries = indexesOf(run).isEmpty() && own.sharesASeriesWith(look);
+        return lastDeclaring(other -> look.isLike(other)
+                        && other.tables.containsAll(common)
+                        && (!bySeries || other.sharesASeriesWith(look)))
+                .isEmpty();
+    }
+
+    private boolean hasRunBeside(Run run, Look own) {
+        return run.state().isCommitted()
+                && lastDeclaring(other -> other.tables.equals(own.tables))
+                        .filter(last -> PublishedRuns.IN_TURNS.compare(run, last) < 0)
+                        .isPresent();
     }
 
     /** Once an index is in use, one common table name does not stop a night: the run must lack little but the index. */

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Run.State;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
@@ -298,6 +300,19 @@ class IndexRulesTest {
         skipAll("ids");
         bill("fees-2", pipeline(fees, "INV", IDS));
         bill("tuesday", declares(day("2"), IDS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"invoices", "invoices,fees", "invoices,freight"})
+    void aPipelineThatJoinsAnothersIndexNeedsItsOwnOldNights(String tables) {
+        List<String> freight = List.of("invoices", "freight");
+        List<String> fees = List.of(tables.split(",", -1));
+        bill("monday", pipeline(freight, "INV", day("1")));
+        ledger.publish("fees-1", pipeline(fees, "FEE"));
+        skipAll("days");
+        ledger.publish("fees-2", pipeline(fees, "FEE"));
+        bill("tuesday", pipeline(freight, "INV", day("2")));
+        refuse(pipeline(fees, "FEE", day("3")), "--run fees-2");
     }
 
     private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
