@@ -206,6 +206,15 @@ public final class Indexes {
                 .toList();
     }
 
+    /** Of keys in the order of their turns, those before this one, without any later submission that has passed it. */
+    public List<String> earlierThan(String key, List<String> inTurns) {
+        long admitted = runs.find(key).orElseThrow().admittedAtMillis();
+        return inTurns.stream()
+                .takeWhile(other -> !other.equals(key))
+                .filter(other -> runs.find(other).orElseThrow().admittedAtMillis() <= admitted)
+                .toList();
+    }
+
     /** The indexes in which an operator has left the run without claims, while it stands. */
     public List<String> skippedBy(Run run) {
         return Lists.filter(

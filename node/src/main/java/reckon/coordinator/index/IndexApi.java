@@ -110,9 +110,10 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                     throw new ReckonException(
                             ReckonException.Kind.USAGE, start + " claims in a unique index " + name + ".");
                 });
-        return wish.runs().isEmpty()
-                ? holders.stream().takeWhile(key -> !key.equals(wish.before())).toList()
-                : Lists.distinct(wish.runs());
+        if (wish.before() != null) {
+return published.indexes().earlierThan(wish.before(), holders);
+}
+return wish.runs().isEmpty() ? holders : Lists.distinct(wish.runs());
     }
 
     /** The run would lose its night's work, and a committed one could not be made again. */
