@@ -227,7 +227,8 @@ class IndexRulesTest {
         ledger.apply(ledger.admission("backfill", "", true, declares(day("1"))).on(Terms.of(Priority.LOW)));
         bill("tonight", declares(day("2")));
         publish("backfill");
-assertThat(indexes().earlierThan("backfill", List.of("tonight", "backfill"))).isEmpty();
+        assertThat(indexes().earlierThan("backfill", List.of("tonight", "backfill")))
+                .isEmpty();
         Scripted rebuilt = new Scripted("rebuilt");
         rebuilt.apply(new Command.CatchUp(ledger.receipts));
         for (Scripted each : List.of(ledger, rebuilt)) {

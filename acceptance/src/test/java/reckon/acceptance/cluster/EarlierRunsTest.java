@@ -255,6 +255,22 @@ class EarlierRunsTest {
     }
 
     @Test
+    void aRollUpOfListedNightsWaitsForTheOpenOne() {
+        String night = "CREATE TABLE listed AS SELECT %s::BIGINT AS id; CREATE UNIQUE INDEX listed_ids ON listed (id)";
+        publish("listed-1", night.formatted(1));
+        submit("listed-holder", night.formatted(NEVER));
+        submit("listed-2", night.formatted(2));
+        try {
+            submit("listed-sum", """
+                    CREATE TABLE listed_sum AS SELECT sum(id)
+                    FROM read_parquet(['published/listed-1/listed/*.parquet', 'published/listed-2/listed/*.parquet'])""");
+        } finally {
+            client.post("/v1/runs/listed-holder/cancel", Map.of());
+        }
+        assertThat(table(ended("listed-sum"), "listed_sum")).containsExactly("3");
+    }
+
+    @Test
     void aBackfillLetsANightOfAnotherSeriesPass() {
         submit(
                 "backfill",

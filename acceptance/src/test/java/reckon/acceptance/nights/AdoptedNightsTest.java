@@ -88,6 +88,27 @@ class AdoptedNightsTest {
         office.publish("freight-6", indexed("freight"), on("2027-01-06"));
     }
 
+    @Test
+    void aKeyLikeAnAdoptionsMustReadWhatIsListed() {
+        office.write("unread.parquet", "SELECT 7 AS id");
+        List<?> listed = List.of(Map.of("path", "in.parquet"), Map.of("path", "unread.parquet"));
+        assertThat(office.refusal("listed", LINES, "key", "adopt-" + office.key("listed"), "expect", listed))
+                .contains("unread.parquet");
+    }
+
+    @Test
+    void seriesThatOnlyBeginAlikeRefuseNothing() {
+        for (String name : List.of("freight", "fees")) {
+            office.publish(name, """
+                    CREATE TABLE $own_of_%1$s AS SELECT *, '$own' AS entity FROM 'in.parquet';
+                    CREATE TABLE $own_%1$s AS
+                    SELECT id, next_number(entity || '-%1$s', row_number() OVER (PARTITION BY entity ORDER BY id)) AS no
+                    FROM $own_of_%1$s;
+                    CREATE UNIQUE INDEX $own_%1$s ON $own_%1$s (id);
+                    """.formatted(name));
+        }
+    }
+
     private static String invoices(String kind) {
         return """
                 CREATE TABLE $own_%s AS SELECT *, getvariable('day') AS day FROM 'in.parquet';

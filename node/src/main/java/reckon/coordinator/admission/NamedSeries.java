@@ -52,7 +52,9 @@ record NamedSeries(List<String> constants, List<String> prefixes) {
             return startOf(values.get(column), values);
         }
         if (name instanceof Expr.Call call && call.function().equals("||")) {
-            return new Start(startOf(call.arguments().getFirst(), values).text, false);
+            Start left = startOf(call.arguments().getFirst(), values);
+            return new Start(
+                    left.isWhole ? left.text + startOf(call.arguments().get(1), values).text : left.text, false);
         }
         String text = name instanceof Expr.Literal literal ? literal.text() : null;
         return text == null ? new Start("", false) : new Start(text, true);

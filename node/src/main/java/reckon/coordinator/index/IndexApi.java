@@ -111,9 +111,9 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                             ReckonException.Kind.USAGE, start + " claims in a unique index " + name + ".");
                 });
         if (wish.before() != null) {
-return published.indexes().earlierThan(wish.before(), holders);
-}
-return wish.runs().isEmpty() ? holders : Lists.distinct(wish.runs());
+            return published.indexes().earlierThan(wish.before(), holders);
+        }
+        return wish.runs().isEmpty() ? holders : Lists.distinct(wish.runs());
     }
 
     /** The run would lose its night's work, and a committed one could not be made again. */

@@ -27,7 +27,6 @@ import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.night.InputRecord;
@@ -94,7 +93,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
             // An adoption runs only a part of its pipeline.
-            if (!String.valueOf(request.key()).startsWith(Amendment.Adopted.KEY_PREFIX)) {
+            if (!published.buildsClaims()) {
                 delivery.requireAllRead(pipeline.sources());
                 requireMountsRead(request, pipeline.sources());
             }

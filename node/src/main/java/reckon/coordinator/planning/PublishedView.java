@@ -54,6 +54,7 @@ public final class PublishedView implements EarlierRuns {
     private final Set<String> fruitful = new HashSet<>();
     private final Set<String> empty = new ConcurrentSkipListSet<>();
     private @Nullable ComparedRuns compared;
+    private boolean buildsClaims;
 
     /** @param key null if the request has none, as for {@code explain} */
     public PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
@@ -75,13 +76,18 @@ public final class PublishedView implements EarlierRuns {
 
     /** For an adoption, which compares no keys and may be there to replace claims that are lost. */
     public PublishedView withoutClaims() {
-        show(index -> new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of()));
+        histories = index -> new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of());
         return this;
     }
 
-    /** Shows the request these claims in place of the standing ones. */
+    /** For a run that builds claims, which sees these in place of the standing ones. */
     public void show(Function<String, IndexHistory> byIndex) {
         histories = byIndex;
+        buildsClaims = true;
+    }
+
+    boolean buildsClaims() {
+        return buildsClaims;
     }
 
     /** Lets the request read runs and trials by their ids. */
@@ -302,6 +308,7 @@ public final class PublishedView implements EarlierRuns {
             if (!matchesOwn(path, tables)
                     && runs.all().stream()
                             .noneMatch(run -> runs.wouldShow(run, path) && !runs.shows(run, path, replaces))) {
+                empty.add(glob);
                 throw new ReckonException(
                         USAGE,
                         ("Nothing is published under %s, and it would not match this run's key and tables either."
