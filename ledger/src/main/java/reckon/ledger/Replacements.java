@@ -1,8 +1,10 @@
 package reckon.ledger;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
@@ -11,7 +13,7 @@ import reckon.plan.RunProfile;
 /** What a run must be to take another's place. {@link IndexRules} has what concerns its keys. */
 public final class Replacements {
     private static final List<Pattern> MONTHS = List.of(
-            Pattern.compile("(?<!\\d)(?<year>(?:19|20)\\d\\d)\\D?(?<month>0[1-9]|1[0-2])(?:\\d\\d)?(?!\\d)"),
+            Pattern.compile("(?<!\\d)(?<year>(?:19|20)\\d\\d)\\D?(?<month>0[1-9]|1[0-2])(?:\\d\\d){0,4}(?!\\d)"),
             Pattern.compile("(?<!\\d)(?<year>(?:19|20)\\d\\d)\\D(?<month>[1-9])\\D\\d\\d?(?!\\d)"),
             Pattern.compile("(?<!\\d)(?<month>0[1-9]|1[0-2])\\D(?<year>(?:19|20)\\d\\d)(?!\\D?\\d)"));
 
@@ -75,13 +77,15 @@ public final class Replacements {
 
     private static boolean namesAnotherMonth(String key, String former) {
         List<String> months = monthsIn(former);
-        return !months.isEmpty() && !months.containsAll(monthsIn(key));
+        return !months.isEmpty() && Collections.indexOfSubList(months, monthsIn(key)) != 0;
     }
 
     private static List<String> monthsIn(String key) {
         return MONTHS.stream()
                 .flatMap(spelling -> spelling.matcher(key).results())
+                .sorted(Comparator.comparingInt(MatchResult::start))
                 .map(found -> found.group("year") + "-" + Integer.parseInt(found.group("month")))
+                .distinct()
                 .toList();
     }
 }

@@ -250,11 +250,20 @@ class IndexRulesTest {
     void aCorrectionStaysInItsMonthHoweverItsKeyIsSpelt() {
         bill("night-2027-01-31", declares(day("1")));
         RunProfile correction = profile("night-2027-01-31", Waivers.NONE, day("1"));
-        for (String key :
-                List.of("fix-2027-02-01", "20270201", "2027/2/1", "01.02.2027", "night-2027-01-31-of-2027-02")) {
+        for (String key : List.of(
+                "fix-2027-02-01",
+                "20270201",
+                "202702010900",
+                "2027/2/1",
+                "01.02.2027",
+                "night-2027-01-31-of-2027-02")) {
             ledger.assertRefused(ledger.admission(key, "", true, correction), "two months");
         }
         bill("fix-20270131", correction);
+        bill("2027-03-31-run-2027-04-01", declares(day("2")));
+        RunProfile ofTwoDates = profile("2027-03-31-run-2027-04-01", Waivers.NONE, day("2"));
+        ledger.assertRefused(ledger.admission("2027-04-01-run-2027-04-02", "", true, ofTwoDates), "two months");
+        bill("2027-03-31-run-2027-04-02", ofTwoDates);
     }
 
     @Test

@@ -109,6 +109,20 @@ class AdoptedNightsTest {
         }
     }
 
+    @Test
+    void aQueryFillsOnlyTheIndexThatItIsFor() {
+        String both = LINES + ON_IDS + """
+                CREATE TEMP TABLE papers AS SELECT DISTINCT 900 + id // 2 AS waybill FROM $own_lines;
+                CREATE UNIQUE INDEX $own_waybills ON papers (waybill);
+                """;
+        String query = "--from=SELECT DISTINCT 900 + id // 2 FROM $own_lines";
+        office.publish("first", LINES);
+        assertThat(office.adoptRuns(both, "first").expect(2).err()).contains("--index NAME --from");
+        assertThat(office.adoptRuns(both, "first", query).expect(2).err()).contains("--index");
+        office.adoptRuns(both, "first", query, "--index=$own_waybills").expect(0);
+        office.assertClaimed(LINES + ON_IDS);
+    }
+
     private static String invoices(String kind) {
         return """
                 CREATE TABLE $own_%s AS SELECT *, getvariable('day') AS day FROM 'in.parquet';

@@ -66,6 +66,9 @@ final class AdoptionRequest {
         require(
                 !names.isEmpty(),
                 request.file() + " declares no " + (wish.index() == null ? "" : "such ") + "unique index.");
+        require(
+                wish.from() == null || names.size() == 1,
+                "Say with --index which of %s the query's keys are for.".formatted(String.join(", ", names)));
         before = services.majority().readFresh(LedgerView::published);
         Set<String> keys = wish.names().stream()
                 .flatMap(name -> runsNamed(name).stream())
@@ -105,7 +108,7 @@ final class AdoptionRequest {
             require(
                     failures.isEmpty(),
                     String.join("\n", failures.stream().limit(SHOWN_FAILURES).toList())
-                            + "\nAny other named run is adopted. For these %d, give --run KEY with that run's old --input and --set, or --from QUERY, or --skip."
+                            + "\nAny other named run is adopted. For these %d, give --run KEY with that run's old --input and --set, or --index NAME --from QUERY, or --skip."
                                     .formatted(failures.size()));
         }
         return outcomeFor(profile);

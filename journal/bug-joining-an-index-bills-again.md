@@ -1,0 +1,7 @@
+# A pipeline that joined another's index billed its old nights again
+
+- **Found by** an independent tester (a model).
+- **How it showed.** It took one common table name, and no command had named those nights.
+- **Cause.** The first version of the named adoption excused a run once any look-alike had declared the index after it.
+- **Fix.** The declaring run must have shared as much with the run as the pipeline does.
+- **Test.** `IndexRulesTest.aPipelineThatJoinsAnothersIndexNeedsItsOwnOldNights`
