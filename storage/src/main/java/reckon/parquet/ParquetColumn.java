@@ -53,7 +53,10 @@ public record ParquetColumn(
         }
         boolean decimal = type.kind() == Kind.DECIMAL;
         Stored stored = switch (flat.stored) {
-            case INT32, UINT32 -> type.kind() == Kind.INTEGER || type.kind() == Kind.BIGINT ? flat.stored : null;
+            case INT32, UINT32 ->
+                (type.kind() == Kind.INTEGER && flat.type.kind() != Kind.UINTEGER) || type.kind() == Kind.BIGINT
+                        ? flat.stored
+                        : null;
             case FLOAT -> type.kind() == Kind.DOUBLE ? flat.stored : null;
             case BIG_ENDIAN -> !decimal ? null : type.scale() == flat.storedScale ? flat.stored : Stored.RESCALED;
             case RESCALED -> decimal ? flat.stored : null;

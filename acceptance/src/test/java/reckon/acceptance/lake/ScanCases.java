@@ -162,8 +162,10 @@ abstract class ScanCases {
 
     private static List<String> rowsOf(String table, String columns) {
         String sql = "CREATE TABLE t AS SELECT %s FROM iceberg_scan('db/%s')".formatted(columns, table);
-        LAKE.folder.run(table, sql, LAKE.tables(), "--time-zone=Asia/Tokyo").expect(0);
-        return LAKE.rowsOf(LAKE.folder.filesOf(List.of(table)), "t");
+        LAKE.folder
+                .run(table + "-rows", sql, LAKE.tables(), "--time-zone=Asia/Tokyo")
+                .expect(0);
+        return LAKE.rowsOf(LAKE.folder.filesOf(List.of(table + "-rows")), "t");
     }
 
     @ParameterizedTest
