@@ -6,6 +6,6 @@
 
 **Cause.** `output` of a trial read its list of files and nothing else.
 
-**Fix.** A trial's files are read like those of a published run.
+**Fix.** The leader reads a trial's files whole. My first try had the workers read them as files of the warehouse, and refused every trial in a folder, since the staging lies beside the warehouse.
 
 **Test.** `DifferencesTest.outputHandsOnNoTrialThatHasLostOrChangedAFile`.

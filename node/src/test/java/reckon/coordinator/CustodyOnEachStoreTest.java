@@ -22,6 +22,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.protocol.WorkerInfo;
 import reckon.s3.FaultyProxy;
@@ -136,6 +137,14 @@ class CustodyOnEachStoreTest {
                     keeper.services,
                     new WorkerReads(() -> fail("no worker is up"), () -> false, (_, _) -> fail("no worker is up")));
             alone.requireUnchanged(keeper.run("monday"));
+            var unmounted = new ReckonException(ReckonException.Kind.DATA, "The file is missing");
+            new RunChecks(
+                            keeper.services,
+                            new WorkerReads(
+                                    () -> List.of(worker),
+                                    () -> true,
+                                    (_, _) -> CompletableFuture.failedFuture(unmounted)))
+                    .requireUnchanged(keeper.run("monday"));
 
             shelf.write(
                     shelf.open().find("monday").orElseThrow().files().getFirst().location(), "Monday");

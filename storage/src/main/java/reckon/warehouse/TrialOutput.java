@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -31,11 +30,8 @@ public sealed interface TrialOutput {
 
     String INPUT = "input.bin";
 
-    /**
-     * @param location its folder, or its manifest on an object store
-     * @param pathOf where a file lies in the warehouse
-     */
-    record Found(String location, List<OutputFile> files, Function<OutputFile, String> pathOf) {}
+    /** @param location its folder, or its manifest on an object store */
+    record Found(String location, List<OutputFile> files) {}
 
     /** @param files in a folder, relative to the trial's; on an object store, whole addresses */
     record Listing(String notice, List<OutputFile> files) {}
@@ -91,7 +87,7 @@ public sealed interface TrialOutput {
             S3Address manifest = folder.resolve(MANIFEST);
             return new LockedObjects(store)
                     .parse(manifest, TrialOutput::filesIn)
-                    .map(files -> new Found(manifest.toString(), files, OutputFile::location));
+                    .map(files -> new Found(manifest.toString(), files));
         }
     }
 
@@ -153,10 +149,7 @@ public sealed interface TrialOutput {
                         folder.toString(),
                         Lists.map(
                                 filesIn(in),
-                                file -> file.at(folder.resolve(file.location()).toString())),
-                        file -> layout.warehouse()
-                                .relativize(Path.of(file.location()))
-                                .toString()));
+                                file -> file.at(folder.resolve(file.location()).toString()))));
             } catch (NoSuchFileException e) {
                 return Optional.empty();
             } catch (IOException e) {

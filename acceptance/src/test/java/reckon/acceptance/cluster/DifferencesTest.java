@@ -122,7 +122,8 @@ class DifferencesTest {
     @Test
     void outputHandsOnNoTrialThatHasLostOrChangedAFile() throws IOException {
         String trial = tried("CREATE TABLE frail AS SELECT 1 AS i");
-        Path table = Path.of(cluster.call("output", trial).expect(0).out().strip(), "frail");
+        Path table = Path.of(
+                cluster.call("output", trial).expect(0).json().path("output").asString(), "frail");
         Path file = table.resolve(table.toFile().list()[0]);
         byte[] bytes = Files.readAllBytes(file);
         bytes[20] ^= 1;

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.coordinator.Services;
@@ -48,13 +49,13 @@ public final class RunChecks {
         }
     }
 
-    /** Likewise for a trial, of which the ledger keeps no outcome. */
+    /** Likewise for a trial, which the leader reads, since it lies outside the warehouse. The ledger keeps no outcome. */
     public void requireUnchanged(Run trial, TrialOutput.Found found) {
-        List<PublishedFile> files = Lists.map(
-                found.files(),
-                file -> new PublishedFile(trial.key(), found.pathOf().apply(file), file));
+        List<PublishedFile> files =
+                Lists.map(found.files(), file -> new PublishedFile(trial.key(), file.location(), file));
         shared.perform(trial.id(), headway -> {
-            if (!damageIn(() -> summedAnyhow(files, headway)).isEmpty()) {
+            if (!damageIn(() -> WorkerReads.onThisNode(found.location(), files, headway))
+                    .isEmpty()) {
                 throw new ReckonException(
                         ReckonException.Kind.DATA,
                         "A file of trial '%s' is missing from %s, or has changed. Run the trial again."
@@ -65,16 +66,21 @@ public final class RunChecks {
 
     /** Whoever waits for a run must get it while no worker can read it. */
     private List<OutputFile> summedAnyhow(List<PublishedFile> files, Runnable headway) {
-        if (reads.isAnyoneUp().getAsBoolean()) {
-            try {
-                return reads.summed(files, headway);
-            } catch (ReckonException e) {
-                if (isDamage(e)) {
-                    throw e;
-                }
+        return reads.isAnyoneUp().getAsBoolean()
+                ? summed(files, headway, _ -> true)
+                : WorkerReads.onThisNode(services.warehouseAddress(), files, headway);
+    }
+
+    /** @param isDoubted the workers' failures after which the leader reads, as they may lack the mount */
+    private List<OutputFile> summed(List<PublishedFile> files, Runnable headway, Predicate<ReckonException> isDoubted) {
+        try {
+            return reads.summed(files, headway);
+        } catch (ReckonException e) {
+            if (!isDoubted.test(e)) {
+                throw e;
             }
+            return WorkerReads.onThisNode(services.warehouseAddress(), files, headway);
         }
-        return WorkerReads.onThisNode(services.warehouseAddress(), files, headway);
     }
 
     /** The time stays that of the last check which read the claims too. */
@@ -92,7 +98,7 @@ public final class RunChecks {
 
     /** @param beforeEachWave as in {@link WorkerReads} */
     RunCheck check(Run run, Runnable beforeEachWave) {
-        String damage = damageOfTables(run, files -> reads.summed(files, beforeEachWave));
+        String damage = damageOfTables(run, files -> summed(files, beforeEachWave, RunChecks::isDamage));
         String lostClaims = claimsOf(run).stream()
                 .map(claims -> damageOf(run.key(), claims, beforeEachWave))
                 .filter(cause -> !cause.isEmpty())
@@ -123,8 +129,10 @@ public final class RunChecks {
         return folder == null
                 ? ""
                 : damageIn(() -> {
-                    var _ = reads.summed(
-                            PublishedFile.ofClaims(warehouse.claims(), key, folder, claims.count()), beforeEachWave);
+                    var _ = summed(
+                            PublishedFile.ofClaims(warehouse.claims(), key, folder, claims.count()),
+                            beforeEachWave,
+                            RunChecks::isDamage);
                 });
     }
 

@@ -73,11 +73,11 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
     }
 
     /** As {@link #summed}, without any worker. */
-    static List<OutputFile> onThisNode(String warehouse, List<PublishedFile> files, Runnable beforeEachShare) {
+    static List<OutputFile> onThisNode(String root, List<PublishedFile> files, Runnable beforeEachShare) {
         List<OutputFile> summed = new ArrayList<>();
         for (Share share : sharesOf(files)) {
             beforeEachShare.run();
-            summed.addAll(PublishedFile.summed(warehouse, share.files));
+            summed.addAll(PublishedFile.summed(root, share.files));
         }
         IntStream.range(0, files.size()).forEach(i -> files.get(i).requireSame(summed.get(i)));
         return summed;
