@@ -25,6 +25,9 @@ class LakeTest {
     class Scans extends ScanCases {}
 
     @Nested
+    class PartitionDeletes extends PartitionDeletesCases {}
+
+    @Nested
     class Snapshots extends PinnedSnapshotCases {}
 
     @Nested

@@ -1,5 +1,8 @@
 package reckon.iceberg.scan;
 
+import reckon.input.table.TableFile.PartitionDeletes;
+import org.apache.iceberg.util.ContentFileUtil;
+import java.util.IdentityHashMap;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
@@ -104,6 +107,8 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
     public List<TableFile> files(Expr filter) {
         return naming(metadataFile, () -> {
             List<TableFile> files = new ArrayList<>();
+            Map<DeleteFile, PartitionDeletes> knownFiles = new IdentityHashMap<>();
+            Map<List<PartitionDeletes>, List<PartitionDeletes>> knownLists = new HashMap<>();
             Expression wanted = FileFilter.of(filter, unchangedColumns());
             // An imported file's bounds may be in another unit, or of a column that its partition overrides.
             boolean hasImports = scan.table().properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING);
@@ -119,7 +124,11 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                                                     Projections.inclusive(task.spec())
                                                             .project(wanted)))
                                     .eval(task.partition())) {
-                        files.add(fileOf(task));
+                        List<PartitionDeletes> shared = task.deletes().stream()
+                                .filter(deletes -> !ContentFileUtil.isFileScoped(deletes))
+                                .map(deletes -> knownFiles.computeIfAbsent(deletes, this::partitionDeletesOf))
+                                .toList();
+                        files.add(fileOf(task, knownLists.computeIfAbsent(shared, first -> first)));
                     }
                 }
             }
@@ -137,7 +146,7 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
         }));
     }
 
-    private TableFile fileOf(FileScanTask task) {
+    private TableFile fileOf(FileScanTask task, List<PartitionDeletes> shared) {
         DataFile file = task.file();
         return new TableFile(
                 pathOf(file),
@@ -145,13 +154,23 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                 file.recordCount(),
                 TableColumns.fallbacks(scan.schema(), task),
                 Set.copyOf(task.spec().identitySourceIds()),
-                Lists.map(task.deletes(), deletes -> deletesOf(deletes, file)));
+                file.location(),
+ task.deletes().stream().filter(ContentFileUtil::isFileScoped).map(deletes -> deletesOf(deletes, file)).toList(), shared);
     }
 
-    private TableFile.Deletes deletesOf(DeleteFile file, DataFile data) {
+    private PartitionDeletes partitionDeletesOf(DeleteFile file) {
+        requirePositions(file);
+        return new PartitionDeletes(pathOf(file), file.fileSizeInBytes());
+    }
+
+    private void requirePositions(DeleteFile file) {
         if (file.content() != FileContent.POSITION_DELETES) {
             throw refusal(file, "holds equality deletes");
         }
+    }
+
+    private TableFile.Deletes deletesOf(DeleteFile file, DataFile data) {
+        requirePositions(file);
         ByteRange vector = file.format() == FileFormat.PUFFIN
                 ? new ByteRange(file.contentOffset(), file.contentOffset() + file.contentSizeInBytes())
                 : null;

@@ -117,7 +117,7 @@ final class SplitQueue implements AutoCloseable {
             }
             requireAsPublished(splits.get(index).file(), file, pieces);
             var deletes =
-                    TableSource.Extras.of(source, splits.get(index).file()).deletes();
+                    TableSource.Extras.of(source, splits.get(index).file()).allDeletesIn(source);
             if (!deletes.isEmpty()) {
                 ((ParquetPieces) pieces).leaveOut(DeletedRows.of(store, deletes));
             }

@@ -11,6 +11,9 @@ import reckon.parquet.ByteRange;
  *
  * @param fallbacks by their names, SQL for those columns that are not NULL if the file lacks them
  * @param partitionFields the ids of the columns whose value is that of its partition
+ * @param location as files of deletes spell it
+ * @param deletes those that concern no other file
+ * @param partitionDeletes those that may list rows of any file of its partition. Files with equal lists should share one.
  */
 public record TableFile(
         String path,
@@ -18,7 +21,11 @@ public record TableFile(
         long rows,
         SortedMap<String, String> fallbacks,
         Set<Integer> partitionFields,
-        List<Deletes> deletes) {
+        String location,
+        List<Deletes> deletes,
+        List<PartitionDeletes> partitionDeletes) {
+    public record PartitionDeletes(String path, long bytes) {}
+
     /**
      * A file with the positions of deleted rows.
      *

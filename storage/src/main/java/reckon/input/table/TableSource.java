@@ -1,5 +1,6 @@
 package reckon.input.table;
 
+import org.jspecify.annotations.Nullable;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
@@ -39,12 +40,16 @@ public final class TableSource {
     private static final String EXTRAS = "table.";
 
     /** @param constants SQL for the columns that the file lacks, by {@link Layout#keyOf key} */
-    public record Extras(SortedMap<String, String> constants, List<TableFile.Deletes> deletes) {
-        private static final Extras NONE = new Extras(new TreeMap<>(), List.of());
+    public record Extras(SortedMap<String, String> constants, List<TableFile.Deletes> deletes, SharedDeletes.@Nullable Use shared) {
+        private static final Extras NONE = new Extras(new TreeMap<>(), List.of(), null);
 
         public static Extras of(Source source, int file) {
             String json = source.dialect().get(EXTRAS + file);
             return json == null ? NONE : Json.TEXT.readValue(json, Extras.class);
+        }
+
+        public List<TableFile.Deletes> allDeletesIn(Source source) {
+            return shared == null ? deletes : Lists.join(deletes, shared.in(source));
         }
     }
 
@@ -102,15 +107,17 @@ public final class TableSource {
         files.sort(Comparator.comparing(file -> file.file().path()));
         SortedMap<String, String> dialect = Pins.dialectOf(files, new ReadOptions(data, database), false);
         dialect.put(InputRecord.TABLE + snapshot.name(), snapshot.metadataFile());
+        SharedDeletes shared = new SharedDeletes();
         for (int index = 0; index < files.size(); index++) {
             TableFile file = listed.get(files.get(index).file().path());
             Extras extras = file == null
                     ? Extras.NONE
-                    : extrasOf(file, files.get(index).layout(), imported.contains(file.path()));
+                    : extrasOf(file, files.get(index).layout(), imported.contains(file.path()), shared);
             if (!extras.equals(Extras.NONE)) {
                 dialect.put(EXTRAS + index, Json.TEXT.writeValueAsString(extras));
             }
         }
+        shared.addTo(dialect);
         return new Source(spec, fields(bytesByColumn(survey)), Lists.map(files, AgreedFile::file), dialect);
     }
 
@@ -122,6 +129,8 @@ public final class TableSource {
     private List<AgreedFile> withoutRows(SortedMap<String, TableFile> listed) {
         SortedMap<String, Long> deletes = new TreeMap<>();
         listed.values().forEach(file -> file.deletes().forEach(own -> deletes.put(own.path(), own.bytes())));
+        listed.values().stream().map(TableFile::partitionDeletes).distinct().flatMap(List::stream).distinct()
+.forEach(shared -> deletes.put(shared.path(), shared.bytes()));
         Layout none = new Layout(List.of(), new TreeMap<>(), null);
         return Lists.map(folder.find(Lists.join(List.of(snapshot.metadataFile()), deletes.keySet())), file -> {
             require(file.path(), file.bytes(), deletes.getOrDefault(file.path(), file.bytes()), "bytes");
@@ -138,7 +147,7 @@ public final class TableSource {
     }
 
     /** @param isImported whether it lacks field ids, so that its partition's values win over those that it stores */
-    private Extras extrasOf(TableFile file, Layout layout, boolean isImported) {
+    private Extras extrasOf(TableFile file, Layout layout, boolean isImported, SharedDeletes shared) {
         SortedMap<String, String> constants = new TreeMap<>();
         file.fallbacks().forEach((name, sql) -> {
             if (layout.positionOf(name) < 0) {
@@ -155,7 +164,7 @@ public final class TableSource {
                                         "CAST(NULL AS " + field.type().sql() + ")"));
             }
         }
-        return new Extras(constants, file.deletes());
+        return new Extras(constants, file.deletes(), shared.useBy(file));
     }
 
     private Map<String, Long> bytesByColumn(Survey survey) {
