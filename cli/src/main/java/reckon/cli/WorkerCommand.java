@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.worker.RestartNeededException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -112,6 +113,9 @@ final class WorkerCommand implements Callable<Integer> {
             Runtime.getRuntime().addShutdownHook(onSignal);
             Throwable failure = worker.awaitFailure();
             Runtime.getRuntime().removeShutdownHook(onSignal);
+            if (failure instanceof RestartNeededException) {
+                Restart.inPlace();
+            }
             throw new IllegalStateException("the worker stopped", failure);
         }
     }

@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.schedule.RunRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -67,6 +68,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
     /** Less hardly loads a store, so it does not wait for the end of a large upload. */
     private static final long SMALL_UPLOAD_BYTES = 2 << 20;
 
+    /** The part of the heap for packed plans. */
+    private static final int PLANS_SHARE = 32;
+
     private final ScheduledExecutorService coreThread;
     private final ScheduledExecutorService measuring = threads("measuring", 1);
     private final ExecutorService sender = threads("sender", 1);
@@ -90,7 +94,10 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final WorkerCore core;
     private final WorkerGate gate;
     /** Only the core's thread uses these. */
-    private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
+    private final Map<String, RunPlans.Plan> works = new HashMap<>();
+
+    private final RunPlans plans;
+    private final StuckTasks<Job> stuckTasks;
 
     private final Map<String, Map<Integer, CompletableFuture<List<Fold>>>> folds = new HashMap<>();
 
@@ -107,6 +114,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         // A store that gets all files at once stalls on some, and ends later.
         uploads = threads("upload", settings.slots());
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
+        plans = new RunPlans(Runtime.getRuntime().maxMemory() / PLANS_SHARE, room.folder(), chores);
+        stuckTasks = new StuckTasks<>(settings.slots());
         gauges = new Gauges(settings.slots(), System::nanoTime);
         probe = new DiskProbe(room.folder(), gauges);
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
@@ -138,7 +147,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         chores.execute(Work::prepare);
         transport.start();
         var _ = coreThread.scheduleWithFixedDelay(
-                () -> guarded(core::tick), 0, WorkerCore.TICK_MILLIS, TimeUnit.MILLISECONDS);
+                () -> guarded(this::tick), 0, WorkerCore.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Work that arrives after the worker has stopped is dropped. */
@@ -155,6 +164,17 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     private static long nowMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private void tick(long now) {
+        core.tick(now);
+        Map<Job, Long> leftOver = new HashMap<>();
+        executing.keySet().stream()
+                .filter(job -> !works.containsKey(job.run()))
+                .forEach(job -> cpuMillis(job).ifPresent(millis -> leftOver.put(job, millis)));
+        if (stuckTasks.needRestart(leftOver, !works.isEmpty())) {
+            throw new RestartNeededException();
+        }
     }
 
     private void onCore(LongConsumer event) {
@@ -266,7 +286,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         String run = begin.shape().run();
         idle = false;
         gate.lookAgain();
-        works.put(run, CompletableFuture.supplyAsync(() -> Work.decode(seal.open(run, begin.work())), chores));
+        works.put(run, plans.add(begin.work(), sealed -> Work.decode(seal.open(run, sealed))));
     }
 
     @Override
@@ -276,7 +296,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void execute(Job job) {
-        CompletableFuture<Work> work = Objects.requireNonNull(works.get(job.run()));
+        RunPlans.Plan plan = Objects.requireNonNull(works.get(job.run()));
         taskThreads.execute(() -> attempt(job, () -> {
             long startMillis = nowMillis();
             String attempt = "a" + Long.toHexString(job.attempt());
@@ -287,8 +307,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
                         known -> runner.run(known, job.stage(), job.task(), attempt, new JobPorts(job, store));
                 computed = job.voucher()
                         .map(voucher ->
-                                runner.copiesFor(work.join()).orElseThrow().run(job.stage(), job.task(), voucher, task))
-                        .orElseGet(() -> task.apply(work.join()));
+                                runner.copiesFor(plan.work()).orElseThrow().run(job.stage(), job.task(), voucher, task))
+                        .orElseGet(() -> task.apply(plan.work()));
             } finally {
                 executing.remove(job);
             }
@@ -306,19 +326,18 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void examine(Order.AboutCopies question) {
-        var _ = Objects.requireNonNull(works.get(question.run()))
-                .thenApplyAsync(work -> runner.copiesFor(work).map(own -> own.answer(question)), examiner)
+        RunPlans.Plan plan = Objects.requireNonNull(works.get(question.run()));
+        var _ = CompletableFuture.supplyAsync(() -> runner.copiesFor(plan.work()).map(own -> own.answer(question)), examiner)
                 .thenAccept(answer -> answer.ifPresent(report -> onCore(now -> core.examined(report, now))));
     }
 
     @Override
     public void fold(FoldStep step) {
-        CompletableFuture<Work> work = Objects.requireNonNull(works.get(step.run()));
+        RunPlans.Plan plan = Objects.requireNonNull(works.get(step.run()));
         var _ = folds.computeIfAbsent(step.run(), _ -> new HashMap<>())
                 .computeIfAbsent(
                         step.stage(),
-                        stage -> work.thenApplyAsync(
-                                known -> Fold.of(known.plan().stages().get(stage)), foldThreads))
+                        stage -> CompletableFuture.supplyAsync(() -> Fold.of(plan.work().plan().stages().get(stage)), foldThreads))
                 .thenAcceptAsync(known -> fold(known.get(step.fold()), step), foldThreads)
                 .exceptionally(_ -> {
                     onCore(now -> core.folded(step, new Fold.Outcome.Lost(), 0, now));
@@ -403,12 +422,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void end(String run) {
-        CompletableFuture<Work> work = works.remove(run);
+        RunPlans.Plan plan = works.remove(run);
         folds.remove(run);
         gauges.forget(run);
-        if (work != null) {
-            var forgotten =
-                    work.thenAcceptAsync(ended -> runner.forget(ended.settings().runId()), chores);
+        if (plan != null) {
+            plans.drop(plan);
+            var forgotten = CompletableFuture.runAsync(() -> runner.forget(RunRequest.runIdOf(run)), chores);
             if (works.isEmpty()) {
                 var _ = forgotten.thenRun(WorkerHost::collectGarbage);
                 idle = true;
