@@ -1,5 +1,6 @@
 package reckon.operators;
 
+import reckon.plan.NewSeries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Numbering {
     private final Rel.Numbering rel;
     private final SortedMap<String, Long> lastNumbers;
     private final int[] positions;
+    private final NewSeries newSeries;
     private final WordTable names = new WordTable();
     private final List<Series> seriesByCode = new ArrayList<>();
 
@@ -25,6 +27,7 @@ public final class Numbering {
     public Numbering(Rel.Numbering rel, SortedMap<String, Long> lastNumbers) {
         this.rel = rel;
         this.lastNumbers = lastNumbers;
+        newSeries = new NewSeries(lastNumbers.keySet());
         positions = Batches.positions(
                 List.of(rel.series(), rel.ordinal()), rel.input().columns());
     }
@@ -57,7 +60,10 @@ public final class Numbering {
     private Series seriesAt(Vector.Bytes series, int row) {
         int code = names.codeOf(series, row);
         if (code == seriesByCode.size()) {
-            seriesByCode.add(new Series(Vectors.text(series, row)));
+            String name = Vectors.text(series, row);
+            newSeries.add(name);
+            newSeries.requireRoom();
+            seriesByCode.add(new Series(name));
         }
         return seriesByCode.get(code);
     }

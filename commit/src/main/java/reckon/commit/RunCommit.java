@@ -1,5 +1,7 @@
 package reckon.commit;
 
+import reckon.ledger.LedgerView;
+import reckon.plan.NewSeries;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +60,7 @@ final class RunCommit {
 
     private Later<Done> check(List<OutputFile> files) {
         long startMillis = term.now.millis();
+        new NewSeries(term.read(LedgerView::committedSeries).keySet()).addAll(finished.drawn()).requireRoom();
         SortedMap<String, Long> drawn = SeriesTally.count(finished.drawn());
         Later<List<OutputFile>> looking = confirm(files);
         // The record of the input may have taken long, and then the files are looked for again.

@@ -88,6 +88,7 @@ final class Results {
         result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
         task.stage.spilledBytes += result.report().spilledBytes();
         run.flows.add(result);
+        run.newSeries.addAll(result.report().drawn());
     }
 
     private void record(Member member, Task task, Result result, boolean isFirst) {

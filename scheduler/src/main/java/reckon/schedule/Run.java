@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import reckon.plan.NewSeries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ final class Run {
     final AttemptLimit attemptLimit = new AttemptLimit(this);
     final Roster roster;
     final Tallies tallies;
+    final NewSeries newSeries;
     /** The bytes of the accepted attempts' blocks, by edge. */
     final long[] edgeBytes;
 
@@ -80,6 +82,7 @@ final class Run {
         this.roster = new Roster(this, topology);
         avoided.addAll(shape.avoided());
         this.tallies = new Tallies(this);
+        this.newSeries = new NewSeries(request.settings().series().keySet());
         this.edgeBytes = new long[shape.edges().size()];
         this.flows = new Flows(shape.edges().size());
         for (Stage stage : request.plan().stages()) {

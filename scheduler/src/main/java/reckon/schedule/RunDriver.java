@@ -289,6 +289,7 @@ final class RunDriver {
                     run.request.execution(),
                     "The agreed output of " + choices.getFirst() + " was lost");
         }
+        run.newSeries.refusal().ifPresent(cause -> run.fail(Kind.DATA, cause));
         failAtStandstill();
     }
 
