@@ -1,5 +1,8 @@
 package reckon.acceptance.planner;
 
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -112,6 +115,30 @@ class LongChainsTest {
             assertThatThrownBy(() -> engine.plan(START + pipeline, InProcess.OPTIONS))
                     .hasMessageContaining("grows too large");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            twice(%s, 1)
+            twice(b := 1, a := %s)
+            nullif(%s, 1)
+            CASE %s WHEN 1 THEN 1 WHEN 2 THEN 3 END
+            (%s IN (v, v + 1))::INT
+            """)
+    void aFormThatRepeatsItsOperandIsRefusedOnlyIfItIsNestedDeeply(String form) {
+        IntFunction<String> nested = depth -> START + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT "
+                + Stream.iterate("v", form::formatted).skip(depth).findFirst().orElseThrow() + " AS v FROM s0";
+        assertThatCode(() -> engine.plan(nested.apply(6), InProcess.OPTIONS)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> engine.plan(nested.apply(30), InProcess.OPTIONS)).hasMessageContaining("grows too large");
+    }
+
+    @Test
+    void aMacroIsCountedAsAMethodTooAndByTheOverloadThatIsCalled() {
+        String start = START + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT v AS v0";
+        assertThatCode(() -> engine.plan(start + repeat(30, ", v%1$d.twice() AS v%2$d") + " FROM s0", InProcess.OPTIONS))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> engine.plan(start + repeat(30, ", v%1$d.twice(1) AS v%2$d") + " FROM s0", InProcess.OPTIONS))
+                .hasMessageContaining("grows too large");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package reckon.sql.dialect;
 
+import reckon.sql.script.BuiltInMacros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,9 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
     }
 
     private Definition builtIn(String name, Definition statement) {
-        String text = session.evaluate("SELECT string_agg('(' || array_to_string(parameters, ', ') || ') AS '"
-                + " || macro_definition, ', ') FROM duckdb_functions() WHERE function_name = " + Sql.literal(name));
+        String text = BuiltInMacros.textOf(name).orElseThrow();
         return new Definition(
-                Definition.Kind.MACRO, name, List.of(), false, Fragment.of(String.valueOf(text)), statement.line());
+                Definition.Kind.MACRO, name, List.of(), false, Fragment.of(text), statement.line());
     }
 
     private List<Fragment.Edit> ofCall(Fragment sql, int call, int order, Definition macro) {

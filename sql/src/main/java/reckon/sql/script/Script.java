@@ -78,6 +78,7 @@ public final class Script {
 
     private Definition read() {
         checkBrackets();
+        CaseCopies.check(statement);
         int line = statement.line();
         Token first = statement.at(0);
         if (first.is("(") || QUERY_WORDS.contains(first.name())) {

@@ -1,5 +1,7 @@
 package reckon.sql.script;
 
+import reckon.plan.Lists;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,10 +17,23 @@ import tools.jackson.databind.JsonNode;
  */
 public final class WrittenOut {
     /** A call has {@code terms}, and each argument's as often as its parameter is used. */
-    private record Macro(double terms, List<String> parameters, List<Double> uses) {}
+    private record Macro(double terms, List<String> parameters, List<Double> uses) {
+        double termsWith(List<Argument> arguments) {
+            double all = terms;
+            for (int place = 0; place < arguments.size(); place++) {
+                Argument argument = arguments.get(place);
+                int parameter = argument.name().isEmpty() ? place : parameters.indexOf(argument.name());
+                boolean isKnown = parameter >= 0 && parameter < uses.size();
+                all += (isKnown ? uses.get(parameter) : 1) * argument.terms();
+            }
+            return all;
+        }
+    }
+
+    private record Argument(String name, double terms) {}
 
     private final Session session;
-    private final Map<String, Macro> macros = new HashMap<>();
+    private final Map<String, List<Macro>> macros = new HashMap<>();
 
     public WrittenOut(Session session) {
         this.session = session;
@@ -29,7 +44,7 @@ public final class WrittenOut {
         double terms;
         try {
             terms = definition.kind() == Definition.Kind.MACRO
-                    ? define(definition)
+                    ? define(definition.key(), Fragment.of(definition.body().text()))
                     : count(session.syntaxTree(definition.body().text(), 0), Map.of());
         } catch (Refusal _) {
             return;
@@ -39,18 +54,27 @@ public final class WrittenOut {
         }
     }
 
-    private double define(Definition definition) {
-        Fragment text = definition.body();
-        int start = text.closing(0) + 2;
-        if (!text.at(0).is("(") || start >= text.size()) {
-            return 0;
+    private double define(String name, Fragment text) {
+        List<Macro> overloads = text.at(0).is("(")
+                ? Lists.map(MacroBody.allIn(text, 0), body -> measure(text, body))
+                : List.of();
+        macros.put(name, overloads);
+        return overloads.stream()
+                .mapToDouble(macro -> macro.uses().stream().reduce(macro.terms(), Double::sum))
+                .max()
+                .orElse(0);
+    }
+
+    private List<Macro> overloadsOf(String name) {
+        if (!name.isEmpty() && macros.putIfAbsent(name, List.of()) == null) {
+            BuiltInMacros.textOf(name).ifPresent(text -> define(name, Fragment.of(text)));
         }
-        List<String> parameters =
-                text.items(0).stream().map(item -> item.at(0).name()).toList();
-        String query = text.at(start).is("table")
-                ? text.slice(start + 1, text.size()).text()
-                : "SELECT " + text.slice(start, text.size()).text();
-        JsonNode body = session.syntaxTree(query, 0);
+        return macros.getOrDefault(name, List.of());
+    }
+
+    private Macro measure(Fragment text, MacroBody overload) {
+        List<String> parameters = Lists.map(text.items(overload.parameters()), item -> item.at(0).name());
+        JsonNode body = session.syntaxTree(overload.opening() + " " + text.file().substring(overload.start(), overload.end()), 0);
         Map<String, Double> empty = new HashMap<>();
         parameters.forEach(parameter -> empty.put(parameter, 0.0));
         double terms = count(body, empty);
@@ -61,8 +85,7 @@ public final class WrittenOut {
                     return count(body, one) - terms;
                 })
                 .toList();
-        macros.put(definition.key(), new Macro(terms, parameters, uses));
-        return terms + uses.stream().mapToDouble(Double::doubleValue).sum();
+        return new Macro(terms, parameters, uses);
     }
 
     /** @param named the terms that each alias or parameter in reach stands for */
@@ -73,15 +96,28 @@ public final class WrittenOut {
         if (Nodes.type(node).equals("COLUMN_REF")) {
             return named.getOrDefault(firstName(node), 1.0);
         }
-        Macro macro = macros.get(lower(Nodes.text(node, "function_name")));
-        if (macro != null) {
-            return countCall(macro, Nodes.list(node, "arguments"), named);
+        List<Macro> overloads = overloadsOf(lower(Nodes.text(node, "function_name")));
+        if (!overloads.isEmpty()) {
+            return countCall(overloads, node, named);
+        }
+        if (List.of("COMPARE_IN", "COMPARE_NOT_IN").contains(Nodes.type(node))) {
+            return countIn(Nodes.list(node, "children"), named);
         }
         double terms = node.has("class") ? 1 : 0;
         for (JsonNode child : node) {
             terms += count(child, named);
         }
         return terms;
+    }
+
+    /** Unless all candidates are constant, DuckDB compares a copy of the value with each. */
+    private double countIn(List<JsonNode> operands, Map<String, Double> named) {
+        List<JsonNode> candidates = operands.subList(1, operands.size());
+        boolean areConstant = candidates.stream()
+                .flatMap(candidate -> Nodes.all(candidate).stream())
+                .noneMatch(node -> Nodes.type(node).equals("COLUMN_REF"));
+        return 1 + (areConstant ? 1 : candidates.size()) * count(operands.getFirst(), named)
+                + candidates.stream().mapToDouble(candidate -> count(candidate, named)).sum();
     }
 
     private double countSelect(JsonNode select, Map<String, Double> named) {
@@ -103,15 +139,20 @@ public final class WrittenOut {
         return terms;
     }
 
-    private double countCall(Macro macro, List<JsonNode> arguments, Map<String, Double> named) {
-        double terms = macro.terms();
-        for (int place = 0; place < arguments.size(); place++) {
-            String name = lower(Nodes.text(arguments.get(place), "name"));
-            int parameter = name.isEmpty() ? place : macro.parameters().indexOf(name);
-            boolean isKnown = parameter >= 0 && parameter < macro.uses().size();
-            terms += (isKnown ? macro.uses().get(parameter) : 1) * count(arguments.get(place), named);
+    /** As much as the largest overload that it may mean. In {@code x.f()}, the first is {@code x}. */
+    private double countCall(List<Macro> overloads, JsonNode call, Map<String, Double> named) {
+        List<Argument> arguments = new ArrayList<>();
+        String receiver = lower(Nodes.text(call, "schema"));
+        String owner = lower(Nodes.text(call, "catalog"));
+        if (named.containsKey(receiver) || !receiver.matches("|main|temp|system")) {
+            arguments.add(new Argument("", named.getOrDefault(owner.isEmpty() ? receiver : owner, 1.0)));
         }
-        return terms;
+        for (JsonNode given : Nodes.list(call, "arguments")) {
+            arguments.add(new Argument(lower(Nodes.text(given, "name")), count(given, named)));
+        }
+        List<Macro> fitting = Lists.filter(overloads, macro -> macro.parameters().size() == arguments.size());
+        return (fitting.isEmpty() ? overloads : fitting)
+                .stream().mapToDouble(macro -> macro.termsWith(arguments)).max().orElseThrow();
     }
 
     private static String firstName(JsonNode node) {
