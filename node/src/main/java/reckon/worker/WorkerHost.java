@@ -170,9 +170,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
         core.tick(now);
         Map<Job, Long> leftOver = new HashMap<>();
         executing.keySet().stream()
-                .filter(job -> !works.containsKey(job.run()))
+                .filter(job -> !core.openRuns().contains(job.run()))
                 .forEach(job -> cpuMillis(job).ifPresent(millis -> leftOver.put(job, millis)));
-        if (stuckTasks.needRestart(leftOver, !works.isEmpty())) {
+        if (stuckTasks.needRestart(leftOver, !core.openRuns().isEmpty())) {
             throw new RestartNeededException();
         }
     }

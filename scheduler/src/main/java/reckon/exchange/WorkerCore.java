@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -162,6 +163,11 @@ public final class WorkerCore {
         session.setClock(nowMillis);
         session.disconnected(address);
         runs.values().forEach(run -> run.disconnected(address));
+    }
+
+    /** The names of the runs that have not ended. */
+    public Set<String> openRuns() {
+        return Collections.unmodifiableSet(runs.keySet());
     }
 
     public void tick(long nowMillis) {
