@@ -25,7 +25,8 @@ final class Restart {
     /** Returns only if the system cannot do that. */
     static void inPlace() {
         try (Arena arena = Arena.ofConfined()) {
-            List<String> words = List.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0", -1));
+            List<String> words =
+                    List.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0", -1));
             // Each word ends with a zero, so the place of the last is left for the closing null.
             MemorySegment arguments = arena.allocate(ADDRESS, words.size());
             for (int word = 0; word < words.size() - 1; word++) {
@@ -33,7 +34,9 @@ final class Restart {
             }
             ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
             MethodHandle fcntl = function(
-                    "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), Linker.Option.firstVariadicArg(2));
+                    "fcntl",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                    Linker.Option.firstVariadicArg(2));
             MethodHandle execv = function("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
             MemorySegment program = arena.allocateFrom(words.getFirst());
             for (String open : Objects.requireNonNull(new File("/proc/self/fd").list())) {

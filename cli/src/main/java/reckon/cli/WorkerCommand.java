@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.worker.RestartNeededException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import reckon.coordinator.Ports;
 import reckon.net.Address;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
+import reckon.worker.RestartNeededException;
 import reckon.worker.WorkerNode;
 
 @Command(

@@ -1,6 +1,5 @@
 package reckon.operators;
 
-import reckon.plan.NewSeries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +9,7 @@ import reckon.columns.Batches;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.columns.WordTable;
+import reckon.plan.NewSeries;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.TaskReport.Drawn;

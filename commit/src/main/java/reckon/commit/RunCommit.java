@@ -1,7 +1,5 @@
 package reckon.commit;
 
-import reckon.ledger.LedgerView;
-import reckon.plan.NewSeries;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -11,8 +9,10 @@ import reckon.commit.Later.Done;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
+import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.SeriesTally;
+import reckon.plan.NewSeries;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport.OutputFile;
@@ -60,7 +60,9 @@ final class RunCommit {
 
     private Later<Done> check(List<OutputFile> files) {
         long startMillis = term.now.millis();
-        new NewSeries(term.read(LedgerView::committedSeries).keySet()).addAll(finished.drawn()).requireRoom();
+        new NewSeries(term.read(LedgerView::committedSeries).keySet())
+                .addAll(finished.drawn())
+                .requireRoom();
         SortedMap<String, Long> drawn = SeriesTally.count(finished.drawn());
         Later<List<OutputFile>> looking = confirm(files);
         // The record of the input may have taken long, and then the files are looked for again.

@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.task.Folders;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.plan.ReckonException;
 import reckon.protocol.Work;
+import reckon.task.Folders;
 
 /**
  * Holds the plans of all open runs, most of which may only wait for a slot. A decoded plan gives way when the heap is needed,

@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.schedule.RunRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -46,6 +45,7 @@ import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Work;
 import reckon.protocol.WorkerInfo;
+import reckon.schedule.RunRequest;
 import reckon.task.Computed;
 import reckon.task.Kernel;
 
@@ -286,7 +286,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         String run = begin.shape().run();
         idle = false;
         gate.lookAgain();
-        works.put(run, plans.add(begin.work(), sealed -> Work.decode(seal.open(run, sealed))));
+        works.put(run, plans.add(begin.work(), packed -> Work.decode(seal.open(run, packed))));
     }
 
     @Override
@@ -327,7 +327,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void examine(Order.AboutCopies question) {
         RunPlans.Plan plan = Objects.requireNonNull(works.get(question.run()));
-        var _ = CompletableFuture.supplyAsync(() -> runner.copiesFor(plan.work()).map(own -> own.answer(question)), examiner)
+        var _ = CompletableFuture.supplyAsync(
+                        () -> runner.copiesFor(plan.work()).map(own -> own.answer(question)), examiner)
                 .thenAccept(answer -> answer.ifPresent(report -> onCore(now -> core.examined(report, now))));
     }
 
@@ -337,7 +338,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         var _ = folds.computeIfAbsent(step.run(), _ -> new HashMap<>())
                 .computeIfAbsent(
                         step.stage(),
-                        stage -> CompletableFuture.supplyAsync(() -> Fold.of(plan.work().plan().stages().get(stage)), foldThreads))
+                        stage -> CompletableFuture.supplyAsync(
+                                () -> Fold.of(plan.work().plan().stages().get(stage)), foldThreads))
                 .thenAcceptAsync(known -> fold(known.get(step.fold()), step), foldThreads)
                 .exceptionally(_ -> {
                     onCore(now -> core.folded(step, new Fold.Outcome.Lost(), 0, now));

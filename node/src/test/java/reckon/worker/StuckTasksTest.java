@@ -21,6 +21,7 @@ class StuckTasksTest {
     void anOpenRunKeepsItsWorkWhileItHasASlot() {
         assertThat(twoSlots.needRestart(Map.of("a", 0L, "b", 0L), true)).isFalse();
         assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", 1L), true)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", TOO_LONG), true)).isTrue();
+        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", TOO_LONG), true))
+                .isTrue();
     }
 }

@@ -1,6 +1,5 @@
 package reckon.schedule;
 
-import reckon.plan.NewSeries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.NewSeries;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.Stage;

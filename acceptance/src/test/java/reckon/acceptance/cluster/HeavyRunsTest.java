@@ -1,22 +1,22 @@
 package reckon.acceptance.cluster;
 
-import tools.jackson.databind.JsonNode;
-import java.util.HexFormat;
-import java.util.Random;
-import java.util.function.BiConsumer;
-import reckon.client.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.client.Client;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
+import tools.jackson.databind.JsonNode;
 
 /** No run may take a node from the others. */
 @Timeout(1800)
@@ -42,14 +42,26 @@ class HeavyRunsTest {
                     FROM range(1000000) t(i)""";
             cluster.run("first", SMALL).expect(0);
             local.client(Duration.ofMinutes(1))
-                    .post("/v1/runs", Map.of("key", "endless", "sql", endless, "input", cluster.input().toString()));
+                    .post(
+                            "/v1/runs",
+                            Map.of(
+                                    "key",
+                                    "endless",
+                                    "sql",
+                                    endless,
+                                    "input",
+                                    cluster.input().toString()));
             Duration begun = cpuOf(worker).plusSeconds(25);
             while (cpuOf(worker).compareTo(begun) < 0) {
                 Thread.sleep(100);
             }
             cluster.call("cancel", "endless").expect(0);
 
-            assertThat(RunningCluster.table(cluster.run("next", SMALL, "--deadline", "4m").expect(0).json(), "t"))
+            assertThat(RunningCluster.table(
+                            cluster.run("next", SMALL, "--deadline", "4m")
+                                    .expect(0)
+                                    .json(),
+                            "t"))
                     .containsExactly("5");
             assertThat(Files.readString(worker.log())).contains("the worker starts again");
             assertThat(worker.process()).isPresent();
@@ -64,11 +76,20 @@ class HeavyRunsTest {
     void aLedgerTakesSeriesUpToItsLimitAndThenOnlyDrawsFromThose() {
         try (RunningCluster cluster = oneSlot("1g")) {
             String tooMany = "A ledger holds at most 100,000 series";
-            assertThat(number(cluster, "millions", "C", 0, 3_000_000).expect(1).err()).contains(tooMany);
-            assertThat(number(cluster, "long", "ä".repeat(100), 0, 1).expect(1).err()).contains("at most 200 bytes");
-            assertThat(number(cluster, "full", "C", 0, 100_000).expect(0).json().path("series").size()).isEqualTo(100_000);
-            assertThat(number(cluster, "more", "C", 100_000, 100_001).expect(1).err()).contains(tooMany);
-            assertThat(RunningCluster.table(number(cluster, "known", "C", 7, 8).expect(0).json(), "bills"))
+            assertThat(number(cluster, "millions", "C", 0, 3_000_000).expect(1).err())
+                    .contains(tooMany);
+            assertThat(number(cluster, "long", "ä".repeat(100), 0, 1).expect(1).err())
+                    .contains("at most 200 bytes");
+            assertThat(number(cluster, "full", "C", 0, 100_000)
+                            .expect(0)
+                            .json()
+                            .path("series")
+                            .size())
+                    .isEqualTo(100_000);
+            assertThat(number(cluster, "more", "C", 100_000, 100_001).expect(1).err())
+                    .contains(tooMany);
+            assertThat(RunningCluster.table(
+                            number(cluster, "known", "C", 7, 8).expect(0).json(), "bills"))
                     .containsExactly("2");
         }
     }
@@ -84,15 +105,19 @@ class HeavyRunsTest {
     void plansOfWaitingRunsMayExceedTheWorkersHeap() throws IOException {
         try (RunningCluster cluster = oneSlot("350m")) {
             Client client = new LocalCluster(cluster.dir()).client(Duration.ofMinutes(2));
-            BiConsumer<String, String> submit = (key, sql) ->
-                    client.post("/v1/runs", Map.of("key", key, "sql", sql, "input", cluster.input().toString()));
+            BiConsumer<String, String> submit = (key, sql) -> client.post(
+                    "/v1/runs",
+                    Map.of("key", key, "sql", sql, "input", cluster.input().toString()));
             submit.accept("endless", "CREATE TABLE t AS SELECT max(md5(i::VARCHAR)) FROM range(1000000000000) t(i)");
             byte[] noise = new byte[450_000];
             new Random(1).nextBytes(noise);
             String text = HexFormat.of().formatHex(noise);
             int runs = 120;
             for (int run = 0; run < runs; run++) {
-                submit.accept("n" + run, "CREATE TABLE t AS SELECT substr('%s', i + %d, 9) AS s FROM range(1, 2) t(i)".formatted(text, run));
+                submit.accept(
+                        "n" + run,
+                        "CREATE TABLE t AS SELECT substr('%s', i + %d, 9) AS s FROM range(1, 2) t(i)"
+                                .formatted(text, run));
             }
             cluster.call("cancel", "endless").expect(0);
             long giveUp = System.nanoTime() + Duration.ofMinutes(5).toNanos();
@@ -101,7 +126,9 @@ class HeavyRunsTest {
                 do {
                     status = client.get("/v1/runs/n" + run + "?wait=0.5").orElseThrow();
                 } while (!Client.hasEnded(status) && System.nanoTime() - giveUp < 0);
-                assertThat(status.path("state").asString()).as(status.toString()).isEqualTo("published");
+                assertThat(status.path("state").asString())
+                        .as(status.toString())
+                        .isEqualTo("published");
                 assertThat(RunningCluster.table(status, "t")).containsExactly(text.substring(run, run + 9));
             }
         }

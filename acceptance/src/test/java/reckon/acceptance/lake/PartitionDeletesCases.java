@@ -1,19 +1,19 @@
 package reckon.acceptance.lake;
 
-import reckon.plan.Expr;
-import reckon.plan.SourceSpec;
-import reckon.plan.Source;
-import java.util.TreeMap;
-import java.util.Optional;
-import reckon.iceberg.scan.IcebergTables;
-import reckon.input.catalog.Catalog;
-import reckon.input.site.LocalSite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import reckon.iceberg.scan.IcebergTables;
+import reckon.input.catalog.Catalog;
+import reckon.input.site.LocalSite;
+import reckon.plan.Expr;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 
 abstract class PartitionDeletesCases {
     @Test
@@ -27,16 +27,28 @@ abstract class PartitionDeletesCases {
                 INSERT INTO @ SELECT id, 0 FROM range(80000, 82000, 1, 1);
                 DELETE FROM @ WHERE id % 20000 = 8""");
         String totals = "SELECT route, count(*) AS n, CAST(sum(id) AS BIGINT) AS s FROM %s GROUP BY route";
-        LAKE.folder.run("shared-deletes", "CREATE TABLE route_totals AS " + totals.formatted("iceberg_scan('db/shared_deletes')"), LAKE.tables()).expect(0);
+        LAKE.folder
+                .run(
+                        "shared-deletes",
+                        "CREATE TABLE route_totals AS " + totals.formatted("iceberg_scan('db/shared_deletes')"),
+                        LAKE.tables())
+                .expect(0);
         assertThat(LAKE.rowsOf(LAKE.folder.filesOf(List.of("shared-deletes")), "route_totals"))
-                .isNotEmpty().isEqualTo(LAKE.readers.spark(totals.formatted("lake.db.shared_deletes")));
+                .isNotEmpty()
+                .isEqualTo(LAKE.readers.spark(totals.formatted("lake.db.shared_deletes")));
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, LAKE.tables().toString(), "")) {
             catalog.readTablesWith(new IcebergTables(Optional::empty));
-            Source source = catalog.pin(new SourceSpec(
-                    SourceSpec.Format.PARQUET, List.of("db/shared_deletes"), new TreeMap<>(Map.of(SourceSpec.TABLE, "true")), false), Expr.Literal.TRUE);
+            Source source = catalog.pin(
+                    new SourceSpec(
+                            SourceSpec.Format.PARQUET,
+                            List.of("db/shared_deletes"),
+                            new TreeMap<>(Map.of(SourceSpec.TABLE, "true")),
+                            false),
+                    Expr.Literal.TRUE);
             assertThat(source.files()).hasSizeGreaterThan(120);
-            assertThat(source.dialect().toString().length()).isLessThan(1000 * source.files().size());
+            assertThat(source.dialect().toString().length())
+                    .isLessThan(1000 * source.files().size());
         }
     }
 }

@@ -1,8 +1,5 @@
 package reckon.acceptance.planner;
 
-import java.util.stream.Stream;
-import java.util.function.IntFunction;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,14 +10,17 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.plan.PlanningThread;
@@ -126,18 +126,22 @@ class LongChainsTest {
             (%s IN (v, v + 1))::INT
             """)
     void aFormThatRepeatsItsOperandIsRefusedOnlyIfItIsNestedDeeply(String form) {
-        IntFunction<String> nested = depth -> START + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT "
+        IntFunction<String> nested = depth -> START
+                + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT "
                 + Stream.iterate("v", form::formatted).skip(depth).findFirst().orElseThrow() + " AS v FROM s0";
         assertThatCode(() -> engine.plan(nested.apply(6), InProcess.OPTIONS)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> engine.plan(nested.apply(30), InProcess.OPTIONS)).hasMessageContaining("grows too large");
+        assertThatThrownBy(() -> engine.plan(nested.apply(30), InProcess.OPTIONS))
+                .hasMessageContaining("grows too large");
     }
 
     @Test
     void aMacroIsCountedAsAMethodTooAndByTheOverloadThatIsCalled() {
         String start = START + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT v AS v0";
-        assertThatCode(() -> engine.plan(start + repeat(30, ", v%1$d.twice() AS v%2$d") + " FROM s0", InProcess.OPTIONS))
+        assertThatCode(() ->
+                        engine.plan(start + repeat(30, ", v%1$d.twice() AS v%2$d") + " FROM s0", InProcess.OPTIONS))
                 .doesNotThrowAnyException();
-        assertThatThrownBy(() -> engine.plan(start + repeat(30, ", v%1$d.twice(1) AS v%2$d") + " FROM s0", InProcess.OPTIONS))
+        assertThatThrownBy(() ->
+                        engine.plan(start + repeat(30, ", v%1$d.twice(1) AS v%2$d") + " FROM s0", InProcess.OPTIONS))
                 .hasMessageContaining("grows too large");
     }
 

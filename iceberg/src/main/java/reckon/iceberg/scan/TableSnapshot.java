@@ -1,14 +1,12 @@
 package reckon.iceberg.scan;
 
-import reckon.input.table.TableFile.PartitionDeletes;
-import org.apache.iceberg.util.ContentFileUtil;
-import java.util.IdentityHashMap;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,9 +35,11 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ContentFileUtil;
 import org.jspecify.annotations.Nullable;
 import reckon.input.table.TableField;
 import reckon.input.table.TableFile;
+import reckon.input.table.TableFile.PartitionDeletes;
 import reckon.input.table.TableStore;
 import reckon.input.table.Tables;
 import reckon.parquet.ByteRange;
@@ -107,7 +107,7 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
     public List<TableFile> files(Expr filter) {
         return naming(metadataFile, () -> {
             List<TableFile> files = new ArrayList<>();
-            Map<DeleteFile, PartitionDeletes> knownFiles = new IdentityHashMap<>();
+            IdentityHashMap<DeleteFile, PartitionDeletes> knownFiles = new IdentityHashMap<>();
             Map<List<PartitionDeletes>, List<PartitionDeletes>> knownLists = new HashMap<>();
             Expression wanted = FileFilter.of(filter, unchangedColumns());
             // An imported file's bounds may be in another unit, or of a column that its partition overrides.
@@ -155,7 +155,11 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                 TableColumns.fallbacks(scan.schema(), task),
                 Set.copyOf(task.spec().identitySourceIds()),
                 file.location(),
- task.deletes().stream().filter(ContentFileUtil::isFileScoped).map(deletes -> deletesOf(deletes, file)).toList(), shared);
+                task.deletes().stream()
+                        .filter(ContentFileUtil::isFileScoped)
+                        .map(deletes -> deletesOf(deletes, file))
+                        .toList(),
+                shared);
     }
 
     private PartitionDeletes partitionDeletesOf(DeleteFile file) {

@@ -1,6 +1,5 @@
 package reckon.sql.dialect;
 
-import reckon.sql.script.BuiltInMacros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
+import reckon.sql.script.BuiltInMacros;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.MacroBody;
@@ -47,8 +47,7 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
 
     private Definition builtIn(String name, Definition statement) {
         String text = BuiltInMacros.textOf(name).orElseThrow();
-        return new Definition(
-                Definition.Kind.MACRO, name, List.of(), false, Fragment.of(text), statement.line());
+        return new Definition(Definition.Kind.MACRO, name, List.of(), false, Fragment.of(text), statement.line());
     }
 
     private List<Fragment.Edit> ofCall(Fragment sql, int call, int order, Definition macro) {

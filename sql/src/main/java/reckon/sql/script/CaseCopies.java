@@ -20,7 +20,8 @@ final class CaseCopies {
         double copied = 0;
         for (int index = 0; index < statement.size(); index++) {
             Token token = statement.at(index);
-            boolean isName = statement.at(index - 1).is(".") || statement.at(index - 1).is("as");
+            boolean isName =
+                    statement.at(index - 1).is(".") || statement.at(index - 1).is("as");
             if (token.is("case") && !isName) {
                 open.push(new OpenCase());
             } else if (!open.isEmpty()) {

@@ -1,11 +1,11 @@
 package reckon.sql.script;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
@@ -55,9 +55,8 @@ public final class WrittenOut {
     }
 
     private double define(String name, Fragment text) {
-        List<Macro> overloads = text.at(0).is("(")
-                ? Lists.map(MacroBody.allIn(text, 0), body -> measure(text, body))
-                : List.of();
+        List<Macro> overloads =
+                text.at(0).is("(") ? Lists.map(MacroBody.allIn(text, 0), body -> measure(text, body)) : List.of();
         macros.put(name, overloads);
         return overloads.stream()
                 .mapToDouble(macro -> macro.uses().stream().reduce(macro.terms(), Double::sum))
@@ -73,8 +72,10 @@ public final class WrittenOut {
     }
 
     private Macro measure(Fragment text, MacroBody overload) {
-        List<String> parameters = Lists.map(text.items(overload.parameters()), item -> item.at(0).name());
-        JsonNode body = session.syntaxTree(overload.opening() + " " + text.file().substring(overload.start(), overload.end()), 0);
+        List<String> parameters =
+                Lists.map(text.items(overload.parameters()), item -> item.at(0).name());
+        JsonNode body = session.syntaxTree(
+                overload.opening() + " " + text.file().substring(overload.start(), overload.end()), 0);
         Map<String, Double> empty = new HashMap<>();
         parameters.forEach(parameter -> empty.put(parameter, 0.0));
         double terms = count(body, empty);
@@ -116,8 +117,11 @@ public final class WrittenOut {
         boolean areConstant = candidates.stream()
                 .flatMap(candidate -> Nodes.all(candidate).stream())
                 .noneMatch(node -> Nodes.type(node).equals("COLUMN_REF"));
-        return 1 + (areConstant ? 1 : candidates.size()) * count(operands.getFirst(), named)
-                + candidates.stream().mapToDouble(candidate -> count(candidate, named)).sum();
+        return 1
+                + (areConstant ? 1 : candidates.size()) * count(operands.getFirst(), named)
+                + candidates.stream()
+                        .mapToDouble(candidate -> count(candidate, named))
+                        .sum();
     }
 
     private double countSelect(JsonNode select, Map<String, Double> named) {
@@ -150,7 +154,8 @@ public final class WrittenOut {
         for (JsonNode given : Nodes.list(call, "arguments")) {
             arguments.add(new Argument(lower(Nodes.text(given, "name")), count(given, named)));
         }
-        List<Macro> fitting = Lists.filter(overloads, macro -> macro.parameters().size() == arguments.size());
+        List<Macro> fitting =
+                Lists.filter(overloads, macro -> macro.parameters().size() == arguments.size());
         return (fitting.isEmpty() ? overloads : fitting)
                 .stream().mapToDouble(macro -> macro.termsWith(arguments)).max().orElseThrow();
     }

@@ -38,7 +38,9 @@ public final class SharedDeletes {
         BitSet used = new BitSet();
         file.partitionDeletes().forEach(deletes -> used.set(numbers.computeIfAbsent(deletes, _ -> numbers.size())));
         List<Range> ranges = new ArrayList<>();
-        for (int start = used.nextSetBit(0); start >= 0; start = used.nextSetBit(ranges.getLast().end())) {
+        for (int start = used.nextSetBit(0);
+                start >= 0;
+                start = used.nextSetBit(ranges.getLast().end())) {
             ranges.add(new Range(start, used.nextClearBit(start)));
         }
         return ranges.isEmpty() ? null : new Use(file.location(), ranges);

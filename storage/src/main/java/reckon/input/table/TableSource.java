@@ -1,6 +1,5 @@
 package reckon.input.table;
 
-import org.jspecify.annotations.Nullable;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Database;
 import reckon.input.catalog.AgreedFile;
 import reckon.input.catalog.InputFiles;
@@ -40,7 +40,8 @@ public final class TableSource {
     private static final String EXTRAS = "table.";
 
     /** @param constants SQL for the columns that the file lacks, by {@link Layout#keyOf key} */
-    public record Extras(SortedMap<String, String> constants, List<TableFile.Deletes> deletes, SharedDeletes.@Nullable Use shared) {
+    public record Extras(
+            SortedMap<String, String> constants, List<TableFile.Deletes> deletes, SharedDeletes.@Nullable Use shared) {
         private static final Extras NONE = new Extras(new TreeMap<>(), List.of(), null);
 
         public static Extras of(Source source, int file) {
@@ -129,8 +130,12 @@ public final class TableSource {
     private List<AgreedFile> withoutRows(SortedMap<String, TableFile> listed) {
         SortedMap<String, Long> deletes = new TreeMap<>();
         listed.values().forEach(file -> file.deletes().forEach(own -> deletes.put(own.path(), own.bytes())));
-        listed.values().stream().map(TableFile::partitionDeletes).distinct().flatMap(List::stream).distinct()
-.forEach(shared -> deletes.put(shared.path(), shared.bytes()));
+        listed.values().stream()
+                .map(TableFile::partitionDeletes)
+                .distinct()
+                .flatMap(List::stream)
+                .distinct()
+                .forEach(shared -> deletes.put(shared.path(), shared.bytes()));
         Layout none = new Layout(List.of(), new TreeMap<>(), null);
         return Lists.map(folder.find(Lists.join(List.of(snapshot.metadataFile()), deletes.keySet())), file -> {
             require(file.path(), file.bytes(), deletes.getOrDefault(file.path(), file.bytes()), "bytes");
