@@ -310,6 +310,9 @@ public final class S3Store {
                             .isEmpty()) {
                 throw new EOFException("the answer does not say where it ends");
             }
+            if (in.response().eTag() == null) {
+                throw new EOFException("the answer has no ETag, so it is not the store's");
+            }
             return Optional.of(parser.apply(in));
         } catch (NoSuchKeyException e) {
             return Optional.empty();

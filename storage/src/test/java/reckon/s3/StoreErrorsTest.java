@@ -83,6 +83,18 @@ class StoreErrorsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<html>Back soon</html>"})
+    void aProxysOwnAnswerMakesNoMissingObjectExist(String page) throws IOException {
+        AtomicInteger reads = new AtomicInteger();
+        try (MockStore mock =
+                new MockStore(request -> request.getRequestMethod().equals("GET") && reads.getAndIncrement() == 0
+                        ? new Answer(200, page)
+                        : Answer.error(404, "NoSuchKey"))) {
+            assertThat(new S3Store(mock.settings()).head(OBJECT)).isEmpty();
+        }
+    }
+
     @Test
     void aProxysOwnPageConfirmsNoWrite() throws IOException {
         assertThat(triesOfAWriteAfter(new Answer(200, "<html>Back soon</html>")))
