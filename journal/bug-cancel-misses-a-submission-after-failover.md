@@ -11,3 +11,5 @@
 **Cost.** One more log entry for a submission whose planning outlasts its first poll.
 
 **Test.** `TicketsTest.anyLeaderCancels...`, `aSubmissionThatReachesTheLedgerRightBehind...`.
+
+**Wrong guess.** Announcing before a 202 seemed enough. An independent tester (a model) showed the same with a plain POST, which gets none. `cancel` can only exit with 0 wrongly if the key has a failed run, so every submission of such a key is now announced at once (`RepeatedRequestsTest.theNextLeaderCancels...`).

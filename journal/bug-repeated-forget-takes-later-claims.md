@@ -9,3 +9,5 @@
 **Fix.** The ledger records the chosen runs before anything is deleted, and the answer afterwards. See [recorded outcomes](recorded-outcomes.md).
 
 **Test.** `RepeatedRequestsTest.aRepeatGetsItsFirstAnswer...`.
+
+**Second find.** An independent tester (a model) killed the leader while it deleted the files. The repeat was refused for a night that had started since, though the claims were forgotten. It now only finishes the deletion (`RepeatedRequestsTest.aForgettingThatStands...`).

@@ -273,11 +273,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         waiting.stream()
                 .filter(ticket -> !ticket.submission.request().dryRun()
                         && !majority.read(view -> view.knowsSubmission(ticket.id)))
-                .forEach(ticket -> announce(new Announcement(
-                        ticket.id,
-                        key,
-                        ticket.submitter,
-                        ticket.submission.time().toEpochMilli())));
+                .forEach(ticket -> announce(ticket.announcement()));
         Reply reply = majority.apply(new Command.Cancel(
                 key,
                 waiting.stream().map(ticket -> ticket.id).toList(),

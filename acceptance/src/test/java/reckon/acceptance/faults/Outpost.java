@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import reckon.acceptance.cluster.Reckon;
 import reckon.api.ApiJson;
 import reckon.client.Client;
@@ -108,7 +109,9 @@ final class Outpost implements AutoCloseable {
                 "900m");
     }
 
-    Client client() {
+    List<Node> workers() { return nodes.subList(1, nodes.size()); }
+
+Client client() {
         return client(Wait.LIMIT);
     }
 
@@ -124,6 +127,11 @@ final class Outpost implements AutoCloseable {
                         .POST(HttpRequest.BodyPublishers.ofString(ApiJson.MAPPER.writeValueAsString(body))));
         assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
         return ApiJson.MAPPER.readTree(answer.body());
+    }
+
+    JsonNode tryOnce(String path, Object body) {
+        return Uncheck.get(() -> client().endpoints().getFirst().call(path, body, Wait.LIMIT))
+                .body();
     }
 
     /** The HTTP status that the holder of a token gets. */

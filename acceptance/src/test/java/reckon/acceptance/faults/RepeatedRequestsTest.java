@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.client.NoMajorityException;
+import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 
 /** An answer stands at a coordinator that remembers nothing but its disk, or an old copy of that. */
@@ -101,6 +104,55 @@ class RepeatedRequestsTest {
             restore(cluster);
             cluster.client().post("/v1/coordinators/catch-up", Map.of());
             assertThat(cluster.answerTo(leaked)).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aForgettingThatStandsIsNotRefusedForALaterRun() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
+            cluster.bill("monday", "INV");
+            Map<String, List<String>> monday = Map.of("runs", List.of("monday"));
+            JsonNode forgotten = cluster.post(FORGET, "first", monday);
+            cluster.submit(
+                    "tuesday",
+                    "CREATE TABLE bills AS SELECT max(hash(range))::VARCHAR AS item FROM range(1000000000000000); CREATE UNIQUE INDEX billed_items ON bills (item);",
+                    Map.of());
+            cluster.awaitRun("tuesday", "state", "running");
+            // The ledger has no answer for this ticket, as for one whose leader died while it deleted the files.
+            assertThat(cluster.post(FORGET, "unanswered", monday)).isEqualTo(forgotten);
+        }
+    }
+
+    @Test
+    void theNextLeaderCancelsAnUnansweredSubmissionOfAKeyThatHasFailed() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) { assertThatThrownBy(() -> cluster.submit("night", "no SQL", Map.of()))
+                    .isInstanceOf(ReckonException.class);
+            cluster.workers().forEach(Node::kill); cluster.coordinator.kill(); cluster.coordinator.start();
+// Without a worker it cannot be planned.
+            Map<String, Object> night = Map.of(
+                    "key",
+                    "night",
+                    "sql",
+                    "CREATE TABLE t AS FROM 'a.parquet'",
+                    "input",
+                    cluster.input.toString(),
+                    "input_on_workers",
+                    true);
+            CompletableFuture<Void> scheduler =
+                    Wait.inBackground(() -> cluster.tryOnce("/v1/runs?ticket=again", night));
+            cluster.awaitRun("night", "state", "queued");
+            cluster.coordinator.kill();
+            assertThatThrownBy(() -> Wait.resultOf(scheduler)).hasCauseInstanceOf(UncheckedIOException.class);
+            cluster.coordinator.start();
+            assertThat(cluster.client()
+                            .post("/v1/runs/night/cancel", Map.of())
+                            .path("error")
+                            .asString())
+                    .isEqualTo("Cancelled");
+            assertThat(cluster.tryOnce("/v1/runs?ticket=again", night)
+                            .path("error")
+                            .asString())
+                    .contains("Cancelled");
         }
     }
 

@@ -4,25 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.columns.Scratch;
-import reckon.columns.Vector;
-import reckon.parquet.ByteRange;
 import reckon.parquet.Checksums;
-import reckon.parquet.ColumnReader;
-import reckon.parquet.Footer;
-import reckon.parquet.ParquetColumn;
-import reckon.parquet.RandomAccess;
-import reckon.parquet.Workspace;
 import tools.jackson.databind.JsonNode;
 
 /** Published files that decay, and keep their size and time. */
@@ -73,7 +62,7 @@ class DamagedOutputTest {
         assertThat(office.output("first").expect(1).err()).contains("has changed since it was published");
     }
 
-    /** Such a file is not read whole at admission, and no checksum covers the headers of its pages. */
+    /** Such a file is not read whole at admission. Two bits of a page's header can make another valid encoding. */
     @Test
     void noFlippedBitBeforeTheFooterOfAFlatTableChangesWhatAScanReads(Office office) throws IOException {
         JsonNode run = office.publish("first", """
@@ -83,40 +72,7 @@ class DamagedOutputTest {
                 """);
         byte[] bytes = Files.readAllBytes(Path.of(run.path("output").asString(), "t", "part-00000.parquet"));
         assertThat(Checksums.coverEveryPage(bytes)).isTrue();
-        RandomAccess file = new RandomAccess() {
-            @Override
-            public long size() {
-                return bytes.length;
-            }
-
-            @Override
-            public void read(long offset, ByteBuffer target) {
-                target.put(bytes, (int) offset, target.remaining());
-            }
-        };
-        byte[] end = Footer.bytesOf(file);
-        Footer footer = Footer.parse(end, 1);
-        Footer.RowGroup group = footer.groups().getFirst();
-        int[] rows = IntStream.range(0, (int) group.rows()).toArray();
-        Workspace workspace = Workspace.acquire();
-        for (ParquetColumn column : footer.columns()) {
-            Supplier<Vector> scan = () -> new ColumnReader(file, group, column, workspace)
-                    .read(0, rows.length, rows, rows.length, Scratch.NONE);
-            Vector sound = scan.get();
-            ByteRange pages = group.ranges(column).getFirst();
-            for (int bit = 8 * (int) pages.start(); bit < 8 * pages.end(); bit++) {
-                bytes[bit / 8] ^= (byte) (1 << (bit % 8));
-                try {
-                    assertThat(scan.get())
-                            .as("bit %d of %s", bit - 8 * pages.start(), column.name())
-                            .usingRecursiveComparison()
-                            .isEqualTo(sound);
-                } catch (RuntimeException noticed) {
-                    assertThat(noticed).hasMessageContaining("in column " + column.name());
-                }
-                bytes[bit / 8] ^= (byte) (1 << (bit % 8));
-            }
-        }
+        FlippedBits.assertNoneChangesAScan(bytes, 2);
     }
 
     private static void flip(Path file) throws IOException {

@@ -147,6 +147,7 @@ public final class Admission {
             services.majority().read(view -> view.unlessRoomFor(priority)).ifPresent(Admission::admitted);
             scheduler.expect(priority);
         }
+        announceBehindFailedRun(ticket);
         tickets.add(ticket);
         try {
             Prepared prepared = sparingItsRun(
@@ -174,6 +175,18 @@ public final class Admission {
         } finally {
             tickets.remove(ticket);
             LOG.info("Admission of {} took {}", key, ticket.laps);
+        }
+    }
+
+    /** A cancellation at the next leader would otherwise report that run as ended, and leave this submission alive. */
+    private void announceBehindFailedRun(Ticket ticket) {
+        if (!ticket.submission.request().dryRun()
+                && services.majority()
+                        .read(view -> !view.knowsSubmission(ticket.id)
+                                && view.run(ticket.submission.key())
+                                        .filter(run -> run.state() == Run.State.FAILED)
+                                        .isPresent())) {
+            services.majority().apply(new Command.Announce(ticket.announcement()));
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.coordinator.Laps;
+import reckon.ledger.Announcement;
 import reckon.ledger.LedgerState;
 
 /** A submission that is not in the ledger yet. Cancelling it and recording it exclude each other. */
@@ -73,5 +74,10 @@ public final class Ticket {
 
     synchronized <T> Optional<T> unlessCancelled(Supplier<T> record) {
         return cancelled ? Optional.empty() : Optional.of(record.get());
+    }
+
+    public Announcement announcement() {
+        return new Announcement(
+                id, submission.key(), submitter, submission.time().toEpochMilli());
     }
 }

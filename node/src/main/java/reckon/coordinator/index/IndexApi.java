@@ -90,8 +90,13 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
         PublishedRuns published = published();
         List<String> keys = new RecordedAnswers(services.majority())
                 .chosenOnce("forget", request, () -> chosenBy(wish, name, published));
-        requireUnused(name);
-        leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
+        // A repeat whose first try got this far must not be refused for a run that has started since.
+        if (published.indexes().entriesOf(name).stream()
+                .anyMatch(entry -> entry.origin() != Indexes.Origin.FORGOTTEN
+                        && keys.contains(entry.run().key()))) {
+            requireUnused(name);
+            leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
+        }
         published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
         return new Forgotten(name, keys);
     }
