@@ -28,6 +28,7 @@ import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TableOutline;
+import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 
 /**
@@ -68,7 +69,7 @@ class FormerLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "format-5", "0.10.0", "0.11.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "format-5", "0.10.0", "0.11.0", "format-6"})
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
         assertAsTold(release, fromSnapshot(release, entries), replay(entries));
@@ -145,6 +146,51 @@ class FormerLogTest {
             assertThat(open.series()).containsEntry("INV", 18L);
             assertThat(open.plan()).startsWith(7);
         }
+    }
+
+    @Test
+    void theLastSeenNumbersWaiversAdoptionsAndAnswersOfFormat6AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("format-6");
+        for (Log log : List.of(fromSnapshot("format-6", entries), replay(entries))) {
+            LedgerView view = log.view();
+            for (String when : List.of("early", "late")) {
+                assertThat(view.run("night-" + when + "-fix")
+                                .orElseThrow()
+                                .terms()
+                                .lastSeen())
+                        .isEqualTo(Map.of("INV", 3L));
+                assertThat(view.run(when + "-dropping")
+                                .orElseThrow()
+                                .profile()
+                                .use()
+                                .waivers()
+                                .dropKeys())
+                        .isTrue();
+                assertThat(((Book) view).stored().remembered())
+                        .extracting(Change.Remembered::text)
+                        .contains("[\"night-" + when + "-forgotten\"]");
+            }
+            assertThat(view.runs())
+                    .filteredOn(run -> Boolean.TRUE.equals(run.profile().use().buildsClaims()))
+                    .hasSize(2);
+            assertThat(view.amendments())
+                    .flatExtracting(Amendment.Batch::amendments)
+                    .filteredOn(Amendment.Adopted.class::isInstance)
+                    .extracting(adopted ->
+                            ((Amendment.Adopted) adopted).duplicates().keys())
+                    .containsExactly(1L, 1L);
+        }
+    }
+
+    @Test
+    void anAnnouncementOfFormat6IsRead() throws IOException {
+        Replica replica = new Replica();
+        List<Announcement> seen = new ArrayList<>();
+        for (LogEntryProto entry : entriesOf("format-6")) {
+            apply(replica, entry);
+            seen.addAll(replica.view().announced("late-announced"));
+        }
+        assertThat(seen).extracting(Announcement::submitter).containsOnly("cluster");
     }
 
     /** It is of another cluster, with a hundred nights. */

@@ -109,9 +109,11 @@ final class Outpost implements AutoCloseable {
                 "900m");
     }
 
-    List<Node> workers() { return nodes.subList(1, nodes.size()); }
+    List<Node> workers() {
+        return nodes.subList(1, nodes.size());
+    }
 
-Client client() {
+    Client client() {
         return client(Wait.LIMIT);
     }
 

@@ -125,19 +125,21 @@ class RepeatedRequestsTest {
 
     @Test
     void theNextLeaderCancelsAnUnansweredSubmissionOfAKeyThatHasFailed() throws IOException {
-        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) { assertThatThrownBy(() -> cluster.submit("night", "no SQL", Map.of()))
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
+            assertThatThrownBy(() -> cluster.submit("night", "no SQL", Map.of()))
                     .isInstanceOf(ReckonException.class);
-            cluster.workers().forEach(Node::kill); cluster.coordinator.kill(); cluster.coordinator.start();
+            cluster.workers().forEach(Node::kill);
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+            cluster.awaitRun("night", "state", "failed");
 // Without a worker it cannot be planned.
             Map<String, Object> night = Map.of(
                     "key",
                     "night",
                     "sql",
-                    "CREATE TABLE t AS FROM 'a.parquet'",
+                    "CREATE TABLE t AS SELECT 1 AS n",
                     "input",
-                    cluster.input.toString(),
-                    "input_on_workers",
-                    true);
+                    cluster.input.toString());
             CompletableFuture<Void> scheduler =
                     Wait.inBackground(() -> cluster.tryOnce("/v1/runs?ticket=again", night));
             cluster.awaitRun("night", "state", "queued");
