@@ -14,21 +14,29 @@ import reckon.plan.night.InputRecord;
 
 /** A real cluster wrote the stored folder, with a logbook of format 4 and records of input of format 2. It must never be changed. */
 class StoredFormat5Test {
-@TempDir Path folder;
+    @TempDir
+    Path folder;
 
-@Test void readsTheManifestsTheLogbookAndTheRecords() throws IOException {
- PathUtils.copyDirectory(Path.of("src/test/resources/format-5/warehouse"), folder);
- Warehouse warehouse = Warehouse.open(folder.toString());
- assertThat(warehouse.receipts()).hasSize(18);
- Logbook.Reading logbook = new Logbook(warehouse).read(null);
- assertThat(logbook.damage()).isEmpty();
- assertThat(logbook.series()).isEqualTo(Map.of("CRN", 41L, "INV", 30L));
- assertThat(logbook.amendments()).flatExtracting(Amendment.Batch::amendments).hasSize(4).contains(new Amendment.Forgotten("night-late-forgotten", "ids"));
- assertThat(new Failures(warehouse.records()).runIds()).anyMatch(id -> id.startsWith("token-late-gone-"));
+    @Test
+    void readsTheManifestsTheLogbookAndTheRecords() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/format-5/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.receipts()).hasSize(18);
+        Logbook.Reading logbook = new Logbook(warehouse).read(null);
+        assertThat(logbook.damage()).isEmpty();
+        assertThat(logbook.series()).isEqualTo(Map.of("CRN", 41L, "INV", 30L));
+        assertThat(logbook.amendments())
+                .flatExtracting(Amendment.Batch::amendments)
+                .hasSize(4)
+                .contains(new Amendment.Forgotten("night-late-forgotten", "ids"));
+        assertThat(new Failures(warehouse.records()).runIds()).anyMatch(id -> id.startsWith("token-late-gone-"));
 
- Receipt lake = warehouse.find("late-lake").orElseThrow().receipt();
- assertThat(warehouse.shows(lake)).isTrue();
- InputRecord input = warehouse.records().parse(lake.profile().night().input(), in -> InputRecord.decode(in.readAllBytes())).orElseThrow();
- assertThat(input.tables().values()).singleElement().asString().contains("v1.metadata.json");
-}
+        Receipt lake = warehouse.find("late-lake").orElseThrow().receipt();
+        assertThat(warehouse.shows(lake)).isTrue();
+        InputRecord input = warehouse
+                .records()
+                .parse(lake.profile().night().input(), in -> InputRecord.decode(in.readAllBytes()))
+                .orElseThrow();
+        assertThat(input.tables().values()).singleElement().asString().contains("v1.metadata.json");
+    }
 }

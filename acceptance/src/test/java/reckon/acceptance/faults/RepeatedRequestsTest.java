@@ -132,14 +132,9 @@ class RepeatedRequestsTest {
             cluster.coordinator.kill();
             cluster.coordinator.start();
             cluster.awaitRun("night", "state", "failed");
-// Without a worker it cannot be planned.
-            Map<String, Object> night = Map.of(
-                    "key",
-                    "night",
-                    "sql",
-                    "CREATE TABLE t AS SELECT 1 AS n",
-                    "input",
-                    cluster.input.toString());
+            // Without a worker it cannot be planned.
+            Map<String, Object> night =
+                    Map.of("key", "night", "sql", "CREATE TABLE t AS SELECT 1 AS n", "input", cluster.input.toString());
             CompletableFuture<Void> scheduler =
                     Wait.inBackground(() -> cluster.tryOnce("/v1/runs?ticket=again", night));
             cluster.awaitRun("night", "state", "queued");
