@@ -47,7 +47,10 @@ final class Codecs {
                     Snappy.decompress(stored, target, offset, length, numbers, SnappyTrial.favoursVectors(available));
                 case ZSTD -> ZstdDecompressor.create().decompress(input, start, available, target, offset, length);
                 case LZ4_RAW -> Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
-                case LZ4_HADOOP -> hadoopLz4(ByteBuffer.wrap(input, start, available), target, offset, length);
+                case LZ4_HADOOP ->
+                    hasHadoopsFrames(ByteBuffer.wrap(input, start, available), length)
+                            ? hadoopLz4(ByteBuffer.wrap(input, start, available), target, offset, length)
+                            : Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
                 case GZIP -> gunzip(new ByteArrayInputStream(input, start, available), target, offset, length);
                 default -> {
                     System.arraycopy(input, start, target, offset, Math.min(available, length));
@@ -68,6 +71,11 @@ final class Codecs {
         if (produced != length) {
             throw new MalformedParquetException("a page does not have the size that its header gives");
         }
+    }
+
+    /** fastparquet writes a bare block under this codec. That starts with a count of literals, which as a size is 256 MiB or more. */
+    private static boolean hasHadoopsFrames(ByteBuffer stored, int length) {
+        return stored.remaining() >= Integer.BYTES && Integer.compareUnsigned(stored.getInt(), length) <= 0;
     }
 
     /** Each run of blocks follows its plain size, and each block its stored size. */

@@ -21,6 +21,14 @@ class CodecsTest {
         assertThat(new String(plain, US_ASCII)).isEqualTo("abcd");
     }
 
+    @Test
+    void fastparquetsLz4IsOneBareBlock() {
+        byte[] stored = HexFormat.of().parseHex("4061626364");
+        byte[] plain = new byte[4];
+        Codecs.decompress(5, new ByteCursor(stored, 0, stored.length), plain, 0, 4, false);
+        assertThat(new String(plain, US_ASCII)).isEqualTo("abcd");
+    }
+
     /** The library would delete them at an orderly exit only. */
     @Test
     @EnabledOnOs(OS.LINUX)

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.OwnDisks;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import reckon.testing.Tool;
@@ -55,6 +56,12 @@ class DifferingCopiesTest {
             kill(cluster, 0);
             assertThat(total(office.publish("other", TOTAL, ON_WORKERS))).isEqualTo("[51.99, 52.99]");
             assertThat(office.refusal("equal", TOTAL, ON_WORKERS)).contains("a.parquet has changed");
+
+            RepeatedKeyTest.replace(disks.diskOf(0).resolve(file.getFileName()), "51.11", "51.55");
+            JsonNode stale = office.submit("stale", TOTAL, ON_WORKERS);
+            ExpectedToFail.because(
+                    "the only corrected copy is on a machine that is down",
+                    () -> assertThat(stale.path("state").asString()).isNotEqualTo("published"));
         } finally {
             cluster.stop();
         }

@@ -2,6 +2,8 @@ package reckon.iceberg.scan;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import reckon.plan.Mounts;
@@ -28,15 +30,28 @@ record Locations(String root, String written, String found) {
         Mounts mounts = Mounts.of(root);
         String address = plain(location);
         for (String name : mounts.names()) {
-            String prefix = plain(mounts.placeOf(name) + "/");
-            if (address.startsWith(prefix)) {
-                String path = Mounts.pathOf(name, address.substring(prefix.length()));
-                if (staysInside(path) && mounts.nameOf(path).equals(name)) {
-                    return path;
+            for (String place : spellingsOf(mounts.placeOf(name))) {
+                String prefix = plain(place + "/");
+                if (address.startsWith(prefix)) {
+                    String path = Mounts.pathOf(name, address.substring(prefix.length()));
+                    if (staysInside(path) && mounts.nameOf(path).equals(name)) {
+                        return path;
+                    }
                 }
             }
         }
         throw outside(root, location);
+    }
+
+    /** An input may be a link to the folder that its tables name. */
+    private static List<String> spellingsOf(String place) {
+        try {
+            return place.startsWith("/")
+                    ? List.of(place, Path.of(place).toRealPath().toString())
+                    : List.of(place);
+        } catch (IOException readingWillTell) {
+            return List.of(place);
+        }
     }
 
     private static boolean staysInside(String path) {
