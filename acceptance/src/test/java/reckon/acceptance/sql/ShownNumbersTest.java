@@ -450,6 +450,26 @@ class ShownNumbersTest {
                 FROM (SELECT next_number('INV', i + 1) AS n FROM range(100000) rows(i))""", InProcess.OPTIONS);
     }
 
+    @ParameterizedTest
+    @Timeout(120)
+    @ValueSource(
+            strings = {
+                "SELECT k, unnest(l) FROM (SELECT k, list(n ORDER BY n) AS l FROM w GROUP BY k)",
+                "SELECT x.n FROM (SELECT list({n: n, cents: 100}) AS l FROM w), unnest(l) u(x)",
+                "SELECT 'INV-' || unnest(list_reverse_sort(list(n))) FROM w",
+                "SELECT unnest(string_split(string_agg(printf('INV-%08d', n), ' '), ' ')) FROM w",
+                "SELECT unnest(l), generate_subscripts(l, 1) FROM (SELECT list(n) AS l FROM w)",
+                "SELECT unnest(list([n])[:7], recursive := true) FROM w UNION ALL SELECT unnest(list(n)) FROM w"
+            })
+    void aLongListIsUnnestedWithoutJudgingEachElementForEachNumber(String query) {
+        InProcess.Run run = engine.run("""
+                CREATE VIEW w AS SELECT next_number('INV', i + 1) AS n, i % 2 AS k FROM range(50000) rows(i);
+                CREATE TABLE result AS\s""" + query, InProcess.OPTIONS);
+        assertThat(RunningCluster.rows(
+                        "SELECT count(*) FROM (SELECT DISTINCT * FROM '" + run.output() + "/result/*.parquet')"))
+                .containsExactly("50000");
+    }
+
     @Test
     void aTemplateIsSearchedOnceHoweverManyPlaceholdersItHas() {
         assertThat(searches(8)).isEqualTo(searches(2));

@@ -70,6 +70,30 @@ final class NumberTags {
             len(list_filter(given.runs, lambda run: prefix(one, run || ':'))) \
             >= len(list_filter(given.digits, lambda run: prefix(one, run || ':')))) END, 'string_agg', ','))[1] END""";
 
+    /** Makes of texts like {@code key=value} one text for each key, in their order, with a comma before each value. */
+    private static final String GROUPED = """
+            list_transform([list_sort(#)], lambda pairs: string_split(list_aggr(list_transform(\
+            list_zip(pairs, list_prepend('none', pairs), true), lambda two: \
+            CASE WHEN split_part(two[1], '=', 1) = split_part(two[2], '=', 1) THEN ',' ELSE ';,' END \
+            || split_part(two[1], '=', 2)), 'string_agg', ''), ';')[2:])[1]""";
+
+    /** Each sighting, and each element's place as {@code @7}, under their digits. Those without any go to the first. */
+    private static final String BY_DIGITS = """
+            list_concat(['=@1'], list_transform(list_distinct(string_split(#, ',')), lambda one: split_part(one, ':', 1) || '=' || one), \
+            flatten(list_transform(#, lambda element, place: list_transform(\
+            list_distinct(regexp_extract_all(CAST(element AS VARCHAR), '[1-9][0-9]*')), lambda run: run || '=@' || place))))""";
+
+    /** The sightings of each such group under each of its places, and nothing under every place. */
+    private static final String BY_PLACE = """
+            list_concat(flatten(list_transform(\
+            list_transform(#, lambda alike: {'seen': regexp_replace(alike, ',@[0-9]+', '', 'g'), \
+            'places': regexp_extract_all(alike, '@([0-9]+)', 1)}), \
+            lambda alike: list_transform(alike.places, lambda place: lpad(place, 10, '0') || '=' || alike.seen))), \
+            list_transform(generate_series(1, len(#)), lambda place: lpad(CAST(place AS VARCHAR), 10, '0') || '='))""";
+
+    private static final String WITHOUT_EMPTY = """
+            list_transform(#, lambda own: nullif(trim(regexp_replace(own, ',+', ',', 'g'), ','), ''))""";
+
     private NumberTags() {}
 
     static Expr of(Column number, Column series) {
@@ -136,6 +160,13 @@ final class NumberTags {
     static Expr stillSighted(Expr sightings, Expr value, Expr shadow) {
         Expr runs = sql(COUNTING_RUNS, Type.listOf(Type.VARCHAR), asText(value), asText(shadow));
         return sql(STILL_SIGHTED, Type.VARCHAR, Map.of("runs", runs, "seen", sightings));
+    }
+
+    /** For each element of a list, those of the list's sightings whose digits it has. It takes two sorts, and no search. */
+    static Expr dealtOut(Expr sightings, Expr list) {
+        Type texts = Type.listOf(Type.VARCHAR);
+        Expr byDigits = sql(GROUPED, texts, sql(BY_DIGITS, texts, sightings, list));
+        return sql(WITHOUT_EMPTY, texts, sql(GROUPED, texts, sql(BY_PLACE, texts, byDigits, list)));
     }
 
     private static Expr numberOf(Expr tag) {

@@ -211,7 +211,7 @@ final class NumberTrail {
         return call.arguments().stream().findFirst().flatMap(path::placeOf);
     }
 
-    /** A shadow is cut to its list's length, or it could add rows. */
+    /** An element takes along only its own of a list's sightings, or the check would take time in the square of the list. */
     private Tagged unnest(Rel.Unnest unnest, List<NumberPath> arriving) {
         Shadows shadows = new Shadows(arriving, columns);
         List<Assignment> lists = new ArrayList<>(unnest.lists());
@@ -219,17 +219,24 @@ final class NumberTrail {
         for (NumberPath path : lossy(arriving)) {
             List<Place> elements = new ArrayList<>();
             for (Assignment list : unnest.lists()) {
-                Expr length = Expr.call("len", Type.BIGINT, list.value());
-                elements.addAll(shadows.places(
-                        path,
-                        List.of(list),
-                        shadow -> lists.add(new Assignment(
-                                shadow.column(),
-                                Expr.call("list_resize", list.value().type(), shadow.value(), length)))));
+                List<Place> own = shadows.places(path, List.of(list), shadow -> lists.add(beside(list, shadow)));
+                if (path.collected() && !own.isEmpty()) {
+                    Expr dealt = NumberTags.dealtOut(path.tag().ref(), list.value());
+                    lists.add(beside(list, new Assignment(newTag(), dealt)));
+                    paths.add(path.at(lists.getLast().column(), own));
+                } else {
+                    elements.addAll(own);
+                }
             }
             paths.add(path.alsoAt(elements));
         }
         return new Tagged(new Rel.Unnest(unnest.input(), lists), paths);
+    }
+
+    /** Cut to the list's length, or it could add rows. */
+    private static Assignment beside(Assignment list, Assignment other) {
+        Expr length = Expr.call("len", Type.BIGINT, list.value());
+        return new Assignment(other.column(), Expr.call("list_resize", other.value().type(), other.value(), length));
     }
 
     /** Ways of different branches that end in the same columns become one, or a chain of unions would double them. */
