@@ -273,7 +273,24 @@ public final class Recovery {
         contents.damageBeyond(keys).ifPresent(cause -> {
             throw refusal(Survey.unknownDamage(cause));
         });
+        List<Receipt> entered = entries.receipts();
+        view.unknownOf(contents.receipts()).forEach(found -> requireAsEntered(found, entered));
         UnrecordedCommits.refuseOvertaken(view, entries, contents);
+    }
+
+    /** Earlier releases wrote no checksums, so nothing tells which is right. A run that was made again has several entries. */
+    private static void requireAsEntered(Receipt found, List<Receipt> entered) {
+        List<Receipt> ofCommit = Lists.filter(
+                entered,
+                run -> run.logIndex() == found.logIndex()
+                        && run.admittedAtMillis() == found.admittedAtMillis()
+                        && run.retention() == Retention.KEPT
+                        && run.ledgerId().equals(found.ledgerId()));
+        if (found.retention() == Retention.KEPT && !ofCommit.isEmpty() && !ofCommit.contains(found)) {
+            throw refusal(("the manifest of run '%s' differs from the logbook's entry of the same commit, so one of them is damaged."
+                            + " Restore both from a backup and run %s. To go by the entry, move the run's _run.json away first")
+                    .formatted(ofCommit.getFirst().key(), Survey.RECOVER));
+        }
     }
 
     private static SortedMap<String, Long> endsOf(List<Receipt> runs, SortedMap<String, Long> before) {

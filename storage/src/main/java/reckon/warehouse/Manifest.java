@@ -4,13 +4,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import reckon.plan.Json;
+import reckon.plan.Lists;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.RunProfile;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.index.Claims;
 
 /**
  * The stored description of a published run.
@@ -53,7 +58,24 @@ record Manifest(Receipt receipt, List<OutputFile> files) {
                 .anyMatch(Objects::isNull)) {
             throw SealedJson.damaged(location, "its receipt is not complete");
         }
-        return new Manifest(receipt, stored.files());
+        Manifest manifest = new Manifest(receipt, stored.files());
+        if (!stored.isSealed()) {
+            manifest.checkTables(location);
+        }
+        return manifest;
+    }
+
+    /** The receipt has the ledger's list of the tables, and even an empty table has a file. */
+    private void checkTables(String location) {
+        if (files.stream().map(OutputFile::table).anyMatch(Objects::isNull)) {
+            throw SealedJson.damaged(location, "one of its files has no table");
+        }
+        Set<String> listed = new TreeSet<>(receipt.profile().ownTables());
+        Set<String> written = new TreeSet<>(Lists.map(files, OutputFile::table));
+        written.removeIf(table -> Claims.isTable(table) || table.equals(RunProfile.REJECTS_TABLE));
+        if (receipt.profile().recorded() && !written.isEmpty() && !written.equals(listed)) {
+            throw SealedJson.damaged(location, "its run has the tables %s, but its files are of %s".formatted(listed, written));
+        }
     }
 
     /** A run may have been moved or copied to another key's place, and some file systems ignore case. */

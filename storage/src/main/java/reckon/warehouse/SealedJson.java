@@ -28,7 +28,7 @@ record SealedJson<H>(StoredFormat format, int firstSealed, String headName, Clas
     private static final String FILES = "files";
     private static final String CHECKSUM = "Checksum";
 
-    record Contents<H>(H head, List<OutputFile> files) {}
+    record Contents<H>(H head, List<OutputFile> files, boolean isSealed) {}
 
     JsonNode of(H head, List<OutputFile> files) {
         ObjectNode whole = Json.TEXT.createObjectNode().put("format", format.version());
@@ -48,7 +48,8 @@ record SealedJson<H>(StoredFormat format, int firstSealed, String headName, Clas
                     withFiles
                             ? List.of(
                                     Json.TEXT.treeToValue(checked(parser, FILES, found, location), OutputFile[].class))
-                            : List.of());
+                            : List.of(),
+ found >= firstSealed);
         } catch (JacksonException e) {
             throw damaged(location, e);
         }
