@@ -1,6 +1,7 @@
 package reckon.warehouse;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Receipt;
 import reckon.plan.RunProfile;
 import reckon.plan.Span;
@@ -128,13 +131,24 @@ class StoredWarehouseTest {
     }
 
     @Test
-    void anAccountOfRelease0110HasTheRunsReadAndTheColumnsDrawn() throws IOException {
+    void anAccountOfRelease0110HasTheRunsReadAndNoFormulas() throws IOException {
         PathUtils.copyDirectory(Path.of("src/test/resources/release-0.11.0/warehouse"), folder);
         Warehouse warehouse = Warehouse.open(folder.toString());
         assertThat(warehouse.receipts()).hasSize(6);
         assertThat(new Logbook(warehouse).read(null).series()).isEqualTo(Map.of("CRN", 41L, "INV", 12L));
         assertThat(accountOf(warehouse, "late-total").covers()).containsExactly("night-early-fix", "night-late-fix");
-        assertThat(accountOf(warehouse, "night-late-fix").drawn()).containsEntry("invoices", List.of("n"));
+        assertThat(accountOf(warehouse, "night-late-fix").formulas()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"invoicer", "billed"})
+    void aManifestWithoutChecksumsMustHaveFilesOfExactlyItsTables(String misread) throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.9.0/warehouse"), folder);
+        Path manifest = folder.resolve("last-night/_run.json");
+        Files.writeString(manifest, Files.readString(manifest).replaceAll("(\"table\" *: *\")invoices", "$1" + misread));
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThatThrownBy(() -> warehouse.find("last-night")).hasMessageContainingAll("is damaged", "invoices");
+        assertThat(warehouse.find("next-night")).isPresent();
     }
 
     private static RunAccount accountOf(Warehouse warehouse, String key) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Comparisons;
 import tools.jackson.databind.JsonNode;
 
@@ -97,6 +99,64 @@ class DifferencesTest {
                         .expect(0)
                         .out())
                 .contains("has the same rows", "without no, ticket, made", "without document", "only counted");
+    }
+
+    @Test
+    void aNumberHidesNoOtherChangeInItsColumnOrItsStatement() {
+        String sql = """
+                CREATE TEMP TABLE priced AS SELECT id, next_number('H', id) AS no, id * %1$d AS cents FROM range(1, 4) t(id);
+                CREATE TABLE bills AS SELECT id, no FROM priced;
+                CREATE TABLE rates AS WITH RECURSIVE r(no, part, cents) AS (
+                  SELECT no, 1, cents FROM priced UNION ALL SELECT no, part + 1, cents // 2 FROM r WHERE part < 2) FROM r;
+                CREATE TABLE packed AS SELECT {'no': no, 'cents': cents} AS bill FROM priced;
+                CREATE TABLE unpacked AS SELECT bill.cents FROM packed;
+                CREATE TABLE fees AS SELECT {'no': no, 'fee': %1$d} AS bill FROM priced;
+                CREATE TABLE texts AS SELECT 'Invoice ' || no || ' over ' || cents AS text FROM priced;
+                CREATE TABLE counted AS SELECT count(no) AS bills FROM priced WHERE cents > 25;
+                CREATE TABLE picked AS SELECT arg_max(cents, no) AS cents FROM priced;
+                CREATE TABLE united AS SELECT no AS v FROM priced UNION ALL SELECT cents FROM priced;
+                CREATE TABLE due AS SELECT b.id, CASE WHEN p.no IS NULL THEN 0 ELSE b.id END AS due
+                  FROM bills b LEFT JOIN priced p ON p.id = b.id AND p.cents > 25;
+                """;
+        JsonNode found = cluster.call("diff", tried(sql.formatted(10)), tried(sql.formatted(20)))
+                .expect(1)
+                .json();
+        assertThat(found.path("tables"))
+                .hasSize(10)
+                .filteredOn(table -> table.path("added").asInt() == 0)
+                .extracting(table -> table.path("table").asString())
+                .containsExactly("bills");
+    }
+
+    @Test
+    void whatFollowsFromANumberAndTheRestOfItsRowIsLeftOut() {
+        String sql = """
+                CREATE TABLE slips AS SELECT id, 'depot ' || id % 2 AS depot, next_number('F', id) AS no FROM range(1, 4) t(id);
+                CREATE TABLE papers AS SELECT depot, id, depot || '-' || no AS paper, {'no': no, 'id': id} AS pair FROM slips;
+                CREATE TABLE piles AS SELECT depot, list(paper) AS papers, max(paper) AS top FROM papers GROUP BY depot;
+                CREATE TABLE entries AS SELECT id, no FROM slips UNION ALL SELECT 0, NULL UNION ALL SELECT -id, no FROM slips;
+                """;
+        cluster.call("diff", tried(sql), tried(sql.replace("'F', id", "'F', 4 - id"))).expect(0);
+    }
+
+    @Test
+    void namesThatDifferInTheCaseOfAnUmlautAreTwoColumns() {
+        String sql = "CREATE TABLE umlauts AS SELECT %d AS \"Ä\", 'x' AS \"ä\"";
+        JsonNode found = cluster.call("diff", tried(sql.formatted(1)), tried(sql.formatted(2))).expect(1).json();
+        ExpectedToFail.because(
+                "a file with the columns Ä and ä cannot be read",
+                () -> assertThat(rowsOf(found.at("/tables/0"))).containsExactly("-1 [\"1\",\"x\"]", "1 [\"2\",\"x\"]"));
+    }
+
+    /** A restored ledger can know a comparison that has expired since its backup. */
+    @Test
+    void aComparisonWhoseFilesAreGoneIsMadeAgain() throws IOException {
+        String before = tried("CREATE TABLE swept AS SELECT 1 AS i");
+        String after = tried("CREATE TABLE swept AS SELECT 2 AS i");
+        JsonNode first = cluster.call("diff", before, after).expect(1).json();
+        PathUtils.deleteDirectory(Path.of(first.path("output").asString()).getParent());
+        assertThat(rowsOf(cluster.call("diff", before, after).expect(1).json().at("/tables/0")))
+                .containsExactly("-1 [\"1\"]", "1 [\"2\"]");
     }
 
     @Test

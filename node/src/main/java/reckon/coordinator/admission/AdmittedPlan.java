@@ -18,7 +18,7 @@ import tools.jackson.core.JacksonException;
  * Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader.
  *
  * @param covers the keys of the runs that a roll-up reads
- * @param drawn as in {@link reckon.plan.night.RunAccount}
+ * @param formulas as in {@link reckon.plan.night.RunAccount}
  * @param inquest if the run has failed, and these stages only run its checks
  */
 public record AdmittedPlan(
@@ -26,7 +26,7 @@ public record AdmittedPlan(
         StagePlan stages,
         Explanation explanation,
         List<String> covers,
-        SortedMap<String, List<String>> drawn,
+        SortedMap<String, SortedMap<String, String>> formulas,
         Revisable revisable,
         @Nullable Inquest inquest) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
@@ -42,7 +42,7 @@ public record AdmittedPlan(
                 next.planned().plan(),
                 Explanation.of(next.planned()),
                 covers,
-                drawn,
+                formulas,
                 next.revisable(),
                 nextInquest);
     }

@@ -86,7 +86,7 @@ public record InputVersions(Records records, InputFiles input) {
                 request.overrides(),
                 rows,
                 plan.runsRead(),
-                plan.drawn());
+                plan.formulas());
     }
 
     /** A run that is made again keeps its record. If that was lost with its files, they must be as they were pinned. */

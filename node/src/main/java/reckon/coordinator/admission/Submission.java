@@ -22,7 +22,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.Trials;
 import reckon.plan.night.InputRecord;
 import reckon.planner.explain.Explanation;
-import reckon.sql.index.KeyOrigins;
+import reckon.sql.index.DrawnFormulas;
 import reckon.warehouse.Warehouse;
 
 /**
@@ -83,7 +83,7 @@ public record Submission(String key, PipelineRequest request, Instant time, long
                                 plan,
                                 Explanation.of(billing.planned()),
                                 covers,
-                                new KeyOrigins(billing.pipeline().steps()).drawnOutputs(),
+                                DrawnFormulas.ofOutputs(billing.pipeline().steps()),
                                 billing.plan().revisable(),
                                 null)
                         .encode(),

@@ -22,6 +22,7 @@ import reckon.coordinator.admission.Submission;
 import reckon.input.Database;
 import reckon.input.catalog.PublishedColumns;
 import reckon.input.store.Scratch;
+import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
@@ -32,6 +33,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.TokenRole;
 import reckon.plan.Trials;
 import reckon.plan.night.RunAccount;
+import reckon.warehouse.TrialOutput;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -64,7 +66,7 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
             return new Listing(services.majority().read(LedgerView::trials).reversed().stream()
                     .filter(trial ->
                             trial.state() == Run.State.TRIED && trial.key().startsWith(Comparisons.KEY_PREFIX))
-                    .filter(trial -> trial.key().contains(markOf(run.id())))
+                    .filter(trial -> trial.key().contains(markOf(run.id())) && !hasLostItsFiles(trial))
                     .map(trial -> Summary.read(trial, services, database))
                     .filter(found -> List.of(found.before(), found.after()).contains(run.key()))
                     .toList());
@@ -107,10 +109,10 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     }
 
     private String pipelineFor(Run before, Run after, List<String> ignored) {
-        Optional<SortedMap<String, List<String>>> drawnBefore = drawnBy(before);
-        Optional<SortedMap<String, List<String>>> drawnAfter = drawnBy(after);
-        SortedMap<String, Side> old = tablesOf(before, drawnBefore.orElseGet(TreeMap::new));
-        SortedMap<String, Side> now = tablesOf(after, drawnAfter.orElseGet(TreeMap::new));
+        Optional<SortedMap<String, SortedMap<String, String>>> drawnBefore = drawnBy(before);
+        Optional<SortedMap<String, SortedMap<String, String>>> drawnAfter = drawnBy(after);
+        SortedMap<String, Side> old = tablesOf(before, drawnBefore.orElseGet(() -> plainOf(drawnAfter)));
+        SortedMap<String, Side> now = tablesOf(after, drawnAfter.orElseGet(() -> plainOf(drawnBefore)));
         if (drawnBefore.isEmpty() && drawnAfter.isEmpty() && after.drawsNumbers() && ignored.isEmpty()) {
             throw mistake(
                     "The releases of both runs did not record which columns have drawn numbers. Name those with --ignore.");
@@ -131,11 +133,22 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
                 new Summary.Heading(before.key(), after.key(), notice, Lists.map(pairs, TablePair::shape)), pairs);
     }
 
-    private Optional<SortedMap<String, List<String>>> drawnBy(Run run) {
-        return new RunRecords(services, run).account().map(RunAccount::drawn);
+    private Optional<SortedMap<String, SortedMap<String, String>>> drawnBy(Run run) {
+        return new RunRecords(services, run).account().map(RunAccount::formulas);
     }
 
-    private SortedMap<String, Side> tablesOf(Run run, Map<String, List<String>> drawn) {
+    /** A run of a release that recorded no formulas has its plain numbers where the other run has. */
+    private static SortedMap<String, SortedMap<String, String>> plainOf(Optional<SortedMap<String, SortedMap<String, String>>> other) {
+        SortedMap<String, SortedMap<String, String>> plain = new TreeMap<>();
+        other.orElseGet(TreeMap::new).forEach((table, formulas) -> {
+            SortedMap<String, String> own = new TreeMap<>(formulas);
+            own.values().removeIf(formula -> !formula.equals(RunAccount.PLAIN_DRAW));
+            plain.put(table, own);
+        });
+        return plain;
+    }
+
+    private SortedMap<String, Side> tablesOf(Run run, Map<String, SortedMap<String, String>> drawn) {
         try (PublishedColumns columns = new PublishedColumns(services.warehouseAddress())) {
             return Side.allOf(run, new ComparedRuns(services).tablesOf(run), drawn, columns);
         }
@@ -143,6 +156,10 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
 
     private Run tried(String key, PipelineRequest pipeline, Caller caller) {
         Leadership leader = leadership.get();
+        services.majority()
+                .read(view -> view.unfailedRun(key))
+                .filter(this::hasLostItsFiles)
+                .ifPresent(trial -> services.majority().apply(new Command.Expire(trial.id())));
         Run admitted = services.majority()
                 .read(view -> view.unfailedRun(key))
                 .filter(Run::isTrial)
@@ -164,6 +181,12 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
                     "The runs could not be compared: " + ended.result().error());
         }
         return ended;
+    }
+
+    /** A restored ledger can know a trial that has expired since its backup. */
+    private boolean hasLostItsFiles(Run trial) {
+        return trial.state() == Run.State.TRIED
+                && TrialOutput.of(services.warehouseAddress(), trial.id()).find().isEmpty();
     }
 
     private static ReckonException mistake(String message) {

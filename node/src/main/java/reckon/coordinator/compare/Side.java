@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import reckon.input.catalog.PublishedColumns;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Run;
@@ -15,16 +17,23 @@ import reckon.plan.Type;
 import reckon.sql.Types;
 
 /**
- * One table of one of the runs that are compared. Like SQL, its maps ignore the case of names.
+ * One table of one of the runs that are compared. Like SQL, its maps ignore the case of the letters A to Z.
  *
  * @param path under {@code published/}
  */
 record Side(String name, String path, long rows, SequencedMap<String, Field> fields) {
-    record Field(String name, Type type, boolean isDrawn) {}
+    private static final Pattern CAPITAL = Pattern.compile("[A-Z]");
+
+    /** @param formula by which it follows from drawn values and the rest of its row, if it does */
+    record Field(String name, Type type, @Nullable String formula) {
+        boolean isDrawnLike(Field other) {
+            return formula != null && formula.equals(other.formula);
+        }
+    }
 
     /** @param drawn as in {@link reckon.plan.night.RunAccount} */
     static SortedMap<String, Side> allOf(
-            Run run, List<List<PublishedFile>> tables, Map<String, List<String>> drawn, PublishedColumns columns) {
+            Run run, List<List<PublishedFile>> tables, Map<String, SortedMap<String, String>> drawn, PublishedColumns columns) {
         SortedMap<String, Side> sides = new TreeMap<>();
         for (List<PublishedFile> files : tables) {
             String table = files.getFirst().written().table();
@@ -36,7 +45,7 @@ record Side(String name, String path, long rows, SequencedMap<String, Field> fie
                         new Field(
                                 name,
                                 row.children().get(fields.size()),
-                                drawn.getOrDefault(table, List.of()).contains(name)));
+                                drawn.getOrDefault(table, new TreeMap<>()).get(name)));
             }
             long rows = files.stream().mapToLong(file -> file.written().rows()).sum();
             sides.put(
@@ -46,11 +55,11 @@ record Side(String name, String path, long rows, SequencedMap<String, Field> fie
     }
 
     static String keyOf(String name) {
-        return name.toLowerCase(Locale.ROOT);
+        return CAPITAL.matcher(name).replaceAll(letter -> letter.group().toLowerCase(Locale.ROOT));
     }
 
     /** @param text a column, with or without its table and a dot */
     boolean names(String text, Field field) {
-        return text.equalsIgnoreCase(field.name) || text.equalsIgnoreCase(name + "." + field.name);
+        return List.of(keyOf(field.name), keyOf(name + "." + field.name)).contains(keyOf(text));
     }
 }

@@ -51,7 +51,7 @@ record TablePair(Shape shape, String rows) {
             if (old == null || now == null || !old.type().equals(now.type())) {
                 shape.changedColumns().add(new ChangedColumn(field.name(), typeOf(old), typeOf(now)));
             }
-            if (old != null && now != null && (old.isDrawn() || now.isDrawn())) {
+            if (old != null && now != null && old.isDrawnLike(now)) {
                 shape.leftOut().add(field.name());
             } else if (old != null && now != null) {
                 shape.columns().add(field.name());

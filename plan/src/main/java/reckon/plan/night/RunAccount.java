@@ -12,8 +12,9 @@ import reckon.plan.StoredFormat;
  * @param file what the submitter called the pipeline
  * @param overrides the fields of the request that set a guard aside
  * @param tables the rows of each
- * @param covers the keys of the earlier runs that it read; null in release 0.10.0, as is the next
- * @param drawn for each table, the columns that are computed from next_number, random or uuid
+ * @param covers the keys of the earlier runs that it read; null in release 0.10.0
+ * @param formulas for each table, the columns that follow from next_number, random or uuid and the rest of their row,
+ *     each with a digest of how; null before release 0.12.0
  */
 public record RunAccount(
         String release,
@@ -24,7 +25,10 @@ public record RunAccount(
         List<String> overrides,
         SortedMap<String, Long> tables,
         @Nullable List<String> covers,
-        @Nullable SortedMap<String, List<String>> drawn) {
+        @Nullable SortedMap<String, SortedMap<String, String>> formulas) {
+    /** The formula of a column that has drawn values and nothing else. */
+    public static final String PLAIN_DRAW = "plain";
+
     private static final StoredFormat FORMAT = new StoredFormat(1);
 
     public byte[] encode() {
