@@ -287,9 +287,10 @@ public final class Recovery {
                         && run.retention() == Retention.KEPT
                         && run.ledgerId().equals(found.ledgerId()));
         if (found.retention() == Retention.KEPT && !ofCommit.isEmpty() && !ofCommit.contains(found)) {
-            throw refusal(("the manifest of run '%s' differs from the logbook's entry of the same commit, so one of them is damaged."
-                            + " Restore both from a backup and run %s. To go by the entry, move the run's _run.json away first")
-                    .formatted(ofCommit.getFirst().key(), Survey.RECOVER));
+            throw refusal(
+                    ("the manifest of run '%s' differs from the logbook's entry of the same commit, so one of them is damaged."
+                                    + " Restore both from a backup and run %s. To go by the entry, move the run's _run.json away first")
+                            .formatted(ofCommit.getFirst().key(), Survey.RECOVER));
         }
     }
 

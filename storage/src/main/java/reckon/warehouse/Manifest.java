@@ -74,7 +74,8 @@ record Manifest(Receipt receipt, List<OutputFile> files) {
         Set<String> written = new TreeSet<>(Lists.map(files, OutputFile::table));
         written.removeIf(table -> Claims.isTable(table) || table.equals(RunProfile.REJECTS_TABLE));
         if (receipt.profile().recorded() && !written.isEmpty() && !written.equals(listed)) {
-            throw SealedJson.damaged(location, "its run has the tables %s, but its files are of %s".formatted(listed, written));
+            throw SealedJson.damaged(
+                    location, "its run has the tables %s, but its files are of %s".formatted(listed, written));
         }
     }
 

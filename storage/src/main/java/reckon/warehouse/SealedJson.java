@@ -49,7 +49,7 @@ record SealedJson<H>(StoredFormat format, int firstSealed, String headName, Clas
                             ? List.of(
                                     Json.TEXT.treeToValue(checked(parser, FILES, found, location), OutputFile[].class))
                             : List.of(),
- found >= firstSealed);
+                    found >= firstSealed);
         } catch (JacksonException e) {
             throw damaged(location, e);
         }

@@ -145,7 +145,8 @@ class StoredWarehouseTest {
     void aManifestWithoutChecksumsMustHaveFilesOfExactlyItsTables(String misread) throws IOException {
         PathUtils.copyDirectory(Path.of("src/test/resources/release-0.9.0/warehouse"), folder);
         Path manifest = folder.resolve("last-night/_run.json");
-        Files.writeString(manifest, Files.readString(manifest).replaceAll("(\"table\" *: *\")invoices", "$1" + misread));
+        Files.writeString(
+                manifest, Files.readString(manifest).replaceAll("(\"table\" *: *\")invoices", "$1" + misread));
         Warehouse warehouse = Warehouse.open(folder.toString());
         assertThatThrownBy(() -> warehouse.find("last-night")).hasMessageContainingAll("is damaged", "invoices");
         assertThat(warehouse.find("next-night")).isPresent();

@@ -136,13 +136,16 @@ class DifferencesTest {
                 CREATE TABLE piles AS SELECT depot, list(paper) AS papers, max(paper) AS top FROM papers GROUP BY depot;
                 CREATE TABLE entries AS SELECT id, no FROM slips UNION ALL SELECT 0, NULL UNION ALL SELECT -id, no FROM slips;
                 """;
-        cluster.call("diff", tried(sql), tried(sql.replace("'F', id", "'F', 4 - id"))).expect(0);
+        cluster.call("diff", tried(sql), tried(sql.replace("'F', id", "'F', 4 - id")))
+                .expect(0);
     }
 
     @Test
     void namesThatDifferInTheCaseOfAnUmlautAreTwoColumns() {
         String sql = "CREATE TABLE umlauts AS SELECT %d AS \"Ä\", 'x' AS \"ä\"";
-        JsonNode found = cluster.call("diff", tried(sql.formatted(1)), tried(sql.formatted(2))).expect(1).json();
+        JsonNode found = cluster.call("diff", tried(sql.formatted(1)), tried(sql.formatted(2)))
+                .expect(1)
+                .json();
         ExpectedToFail.because(
                 "a file with the columns Ä and ä cannot be read",
                 () -> assertThat(rowsOf(found.at("/tables/0"))).containsExactly("-1 [\"1\",\"x\"]", "1 [\"2\",\"x\"]"));

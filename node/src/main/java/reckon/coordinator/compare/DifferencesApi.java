@@ -138,7 +138,8 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     }
 
     /** A run of a release that recorded no formulas has its plain numbers where the other run has. */
-    private static SortedMap<String, SortedMap<String, String>> plainOf(Optional<SortedMap<String, SortedMap<String, String>>> other) {
+    private static SortedMap<String, SortedMap<String, String>> plainOf(
+            Optional<SortedMap<String, SortedMap<String, String>>> other) {
         SortedMap<String, SortedMap<String, String>> plain = new TreeMap<>();
         other.orElseGet(TreeMap::new).forEach((table, formulas) -> {
             SortedMap<String, String> own = new TreeMap<>(formulas);
@@ -186,7 +187,9 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     /** A restored ledger can know a trial that has expired since its backup. */
     private boolean hasLostItsFiles(Run trial) {
         return trial.state() == Run.State.TRIED
-                && TrialOutput.of(services.warehouseAddress(), trial.id()).find().isEmpty();
+                && TrialOutput.of(services.warehouseAddress(), trial.id())
+                        .find()
+                        .isEmpty();
     }
 
     private static ReckonException mistake(String message) {

@@ -33,7 +33,10 @@ record Side(String name, String path, long rows, SequencedMap<String, Field> fie
 
     /** @param drawn as in {@link reckon.plan.night.RunAccount} */
     static SortedMap<String, Side> allOf(
-            Run run, List<List<PublishedFile>> tables, Map<String, SortedMap<String, String>> drawn, PublishedColumns columns) {
+            Run run,
+            List<List<PublishedFile>> tables,
+            Map<String, SortedMap<String, String>> drawn,
+            PublishedColumns columns) {
         SortedMap<String, Side> sides = new TreeMap<>();
         for (List<PublishedFile> files : tables) {
             String table = files.getFirst().written().table();

@@ -30,8 +30,19 @@ import reckon.plan.night.RunAccount;
 public final class DrawnFormulas {
     /** Each gives some of its first argument's values, and computes nothing from them. */
     private static final Set<String> PICKING = Set.of(
-            "min", "max", "any_value", "arbitrary", "first", "last", "arg_min", "arg_max", "min_by", "max_by",
-            "first_value", "last_value", "nth_value");
+            "min",
+            "max",
+            "any_value",
+            "arbitrary",
+            "first",
+            "last",
+            "arg_min",
+            "arg_max",
+            "min_by",
+            "max_by",
+            "first_value",
+            "last_value",
+            "nth_value");
 
     /** Their further arguments can show in the result. */
     private static final Set<String> CARRYING =
@@ -79,7 +90,9 @@ public final class DrawnFormulas {
             case Rel.Project project -> assign(project.assignments());
             case Rel.Unnest unnest ->
                 unnest.lists()
-                        .forEach(list -> note(list.column(), of(Expr.call("unnest", list.column().type(), list.value()))));
+                        .forEach(list -> note(
+                                list.column(),
+                                of(Expr.call("unnest", list.column().type(), list.value()))));
             case Rel.Union union -> unite(union);
             case Rel.Aggregate aggregate -> aggregate.calls().forEach(call -> gather(call, aggregate.keys()));
             case Rel.Window window -> window.calls().forEach(call -> gather(call.call(), window.keys()));
@@ -114,7 +127,8 @@ public final class DrawnFormulas {
         return branch instanceof Rel.Project project
                 && switch (uncast(project.assignments().get(place).value())) {
                     case Expr.Literal literal -> literal.text() == null;
-                    case Expr.Ref(Column column) -> isNull(project.input(), project.input().columns().indexOf(column));
+                    case Expr.Ref(Column column) ->
+                        isNull(project.input(), project.input().columns().indexOf(column));
                     default -> false;
                 };
     }
@@ -124,7 +138,8 @@ public final class DrawnFormulas {
         if (PICKING.contains(call.function()) || CARRYING.contains(call.function())) {
             Expr value = PICKING.contains(call.function())
                     ? call.arguments().getFirst()
-                    : new Expr.Call(call.function(), call.arguments(), call.result().type(), false);
+                    : new Expr.Call(
+                            call.function(), call.arguments(), call.result().type(), false);
             note(call.result(), of(value).filter(formula -> keys.containsAll(formula.needs)));
         }
     }
@@ -133,7 +148,9 @@ public final class DrawnFormulas {
     private Optional<Formula> in(List<Assignment> row, Expr value) {
         return of(value).flatMap(formula -> {
             List<Column> copies = formula.needs.stream()
-                    .flatMap(need -> row.stream().filter(each -> each.value().equals(need.ref())).limit(1))
+                    .flatMap(need -> row.stream()
+                            .filter(each -> each.value().equals(need.ref()))
+                            .limit(1))
                     .map(Assignment::column)
                     .toList();
             return Optional.of(new Formula(formula.digest, copies)).filter(_ -> copies.size() == formula.needs.size());
@@ -157,7 +174,8 @@ public final class DrawnFormulas {
         Expr nameless = value.substitute(column -> {
             Formula part = Objects.requireNonNullElse(formulas.get(column), new Formula("", List.of(column)));
             needs.addAll(Lists.filter(part.needs, need -> !needs.contains(need)));
-            return new Expr.Template(List.of(part.digest + Lists.map(part.needs, needs::indexOf)), List.of(), column.type());
+            return new Expr.Template(
+                    List.of(part.digest + Lists.map(part.needs, needs::indexOf)), List.of(), column.type());
         });
         return Optional.of(new Formula(digestOf(nameless.toString()), needs));
     }
@@ -168,7 +186,9 @@ public final class DrawnFormulas {
 
     /** A condition can tell whether a row has a number at all, which is more than which one it has. */
     private boolean testsADraw(Expr value) {
-        return value.type().equals(Type.BOOLEAN) ? isDrawn(value) : value.operands().stream().anyMatch(this::testsADraw);
+        return value.type().equals(Type.BOOLEAN)
+                ? isDrawn(value)
+                : value.operands().stream().anyMatch(this::testsADraw);
     }
 
     private static Expr uncast(Expr value) {

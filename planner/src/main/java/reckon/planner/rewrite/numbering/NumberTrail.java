@@ -236,7 +236,8 @@ final class NumberTrail {
     /** Cut to the list's length, or it could add rows. */
     private static Assignment beside(Assignment list, Assignment other) {
         Expr length = Expr.call("len", Type.BIGINT, list.value());
-        return new Assignment(other.column(), Expr.call("list_resize", other.value().type(), other.value(), length));
+        return new Assignment(
+                other.column(), Expr.call("list_resize", other.value().type(), other.value(), length));
     }
 
     /** Ways of different branches that end in the same columns become one, or a chain of unions would double them. */
