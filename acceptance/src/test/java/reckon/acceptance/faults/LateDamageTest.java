@@ -31,7 +31,12 @@ class LateDamageTest {
             cluster.awaitRun("first", "state", "published");
             flip(warehouse.resolve("first/t/part-00000.parquet"));
             Wait.millis(3_000);
-            assertThat(cluster.client().get("/v1/runs/first/output")).isPresent();
+            assertThat(cluster.client()
+                            .get("/v1/runs/first")
+                            .orElseThrow()
+                            .path("state")
+                            .asString())
+                    .isEqualTo("published");
 
             cluster.client().post("/v1/runs/endless/cancel", Map.of());
             cluster.awaitRun("first", "state", "missing");
