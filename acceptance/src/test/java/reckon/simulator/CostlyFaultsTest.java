@@ -68,4 +68,29 @@ class CostlyFaultsTest {
         ExpectedToFail.because(
                 "it pulls from every producer directly", () -> assertThat(peers).hasSizeLessThanOrEqualTo(4 * 8));
     }
+
+    @Test
+    void aLateCopyIsUsedThoughNoPinnedOneWasEverRead() {
+        var plan = new PlanBuilder();
+        plan.stage(2, 10, plan.hash(plan.scan(8, 0.2, 1, 1), 2, 10_000_000));
+        var night = new Scenario(ClusterModel.of(3, 1, 1).withTasks(1, 0, 0), plan.build(), 1);
+        night.machine(1).hasLateCopy = _ -> true;
+        night.faults.kill(night.worker(1), 3.5, true);
+        night.at(0.5, s -> s.faults.kill(s.worker(0), Faults.FOR_GOOD, true)).runFor(2 * 3_600);
+        assertThat(night.run.failures).allMatch(error -> error.contains("cancel the run and submit it again"));
+        ExpectedToFail.because("it waits for a pinned copy", () -> assertThat(night.run.failures).isEmpty());
+    }
+
+    @Test
+    void aRunWithoutWorkersGivesUpThoughLeadersChange() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 100);
+        Scenario night = new Scenario(ClusterModel.of(1, 1, 1), plan.build(), 1)
+                .at(5, s -> s.faults.kill(s.worker(0), Faults.FOR_GOOD, true))
+                .at(3_000, s -> s.faults.kill(s.leader(), 1));
+        night.simulation.submit(night.plan, true);
+        boolean hasEnded = night.simulation.finish(4_000);
+        assertThat(night.simulation.finish(4_000)).isTrue();
+        ExpectedToFail.because("each leader starts the hour again", () -> assertThat(hasEnded).isTrue());
+    }
 }
