@@ -78,7 +78,9 @@ class CostlyFaultsTest {
         night.faults.kill(night.worker(1), 3.5, true);
         night.at(0.5, s -> s.faults.kill(s.worker(0), Faults.FOR_GOOD, true)).runFor(2 * 3_600);
         assertThat(night.run.failures).allMatch(error -> error.contains("cancel the run and submit it again"));
-        ExpectedToFail.because("it waits for a pinned copy", () -> assertThat(night.run.failures).isEmpty());
+        ExpectedToFail.because(
+                "it waits for a pinned copy",
+                () -> assertThat(night.run.failures).isEmpty());
     }
 
     @Test
@@ -91,6 +93,7 @@ class CostlyFaultsTest {
         night.simulation.submit(night.plan, true);
         boolean hasEnded = night.simulation.finish(4_000);
         assertThat(night.simulation.finish(4_000)).isTrue();
-        ExpectedToFail.because("each leader starts the hour again", () -> assertThat(hasEnded).isTrue());
+        ExpectedToFail.because(
+                "each leader starts the hour again", () -> assertThat(hasEnded).isTrue());
     }
 }

@@ -152,8 +152,11 @@ final class LateCopies {
     /** For people, if a live machine has the task's files and only a voucher is lacking. */
     Optional<String> adviceFor(Task task) {
         return unvouched.entrySet().stream()
-                .filter(offer -> offer.getValue().contains(task) && !run.members.onMachine(offer.getKey()).isEmpty())
+                .filter(offer -> offer.getValue().contains(task)
+                        && !run.members.onMachine(offer.getKey()).isEmpty())
                 .findFirst()
-                .map(offer -> "Machine %s joined later, and its copy cannot be compared with a pinned one. To use that copy, cancel the run and submit it again".formatted(offer.getKey()));
+                .map(offer ->
+                        "Machine %s joined later, and its copy cannot be compared with a pinned one. To use that copy, cancel the run and submit it again"
+                                .formatted(offer.getKey()));
     }
 }

@@ -359,6 +359,7 @@ final class RunDriver {
         return recovery.awaitedDisk()
                 .orElseGet(() -> parked == null
                         ? recovery.awaited().orElseGet(() -> RunSummary.waitingFor(run))
-                        : "a worker (" + placement.whyParked(parked) + ")" + lateCopies.adviceFor(parked).map(". "::concat).orElse(""));
+                        : "a worker (" + placement.whyParked(parked) + ")"
+                                + lateCopies.adviceFor(parked).map(". "::concat).orElse(""));
     }
 }

@@ -1,9 +1,9 @@
 package reckon.acceptance.known;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,10 +54,21 @@ class PatienceTest {
             cluster.writeInput("a.parquet", "SELECT 1 AS id");
             new LocalCluster(cluster.dir()).stop();
             cluster.start("--workers", 1);
-            String error = cluster.run("night", "CREATE TABLE t AS FROM '*.parquet'", "--input-on-workers", "--expect-files", 2, "--deadline", "5m")
-                    .json().path("error").asString();
+            String error = cluster.run(
+                            "night",
+                            "CREATE TABLE t AS FROM '*.parquet'",
+                            "--input-on-workers",
+                            "--expect-files",
+                            2,
+                            "--deadline",
+                            "5m")
+                    .json()
+                    .path("error")
+                    .asString();
             assertThat(error).contains("expected 2 input files");
-            ExpectedToFail.because("it knows only the machines of its term", () -> assertThat(error).contains("deadline"));
+            ExpectedToFail.because(
+                    "it knows only the machines of its term",
+                    () -> assertThat(error).contains("deadline"));
         }
     }
 
@@ -66,9 +77,13 @@ class PatienceTest {
         try (RunningCluster cluster = cluster(1)) {
             cluster.run("first", "CREATE TABLE t AS SELECT 1 AS id").expect(0);
             Files.move(cluster.warehouse(), folder.resolve("away"));
-            String error = cluster.run("night", "CREATE TABLE t AS SELECT 2 AS id", "--deadline", "3m").json().path("error").asString();
+            String error = cluster.run("night", "CREATE TABLE t AS SELECT 2 AS id", "--deadline", "3m")
+                    .json()
+                    .path("error")
+                    .asString();
             assertThat(error).contains("warehouse");
-            ExpectedToFail.because("it is refused after 25 s", () -> assertThat(error).contains("deadline"));
+            ExpectedToFail.because(
+                    "it is refused after 25 s", () -> assertThat(error).contains("deadline"));
         }
     }
 }
