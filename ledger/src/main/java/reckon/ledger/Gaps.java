@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
+import reckon.plan.night.Night;
 
 /**
  * The runs that look like an index's own, and have neither claims in it nor a skip. Likeness only refuses a run and
@@ -79,7 +80,8 @@ public record Gaps(PublishedRuns published, String index) {
         Set<Kind> neighbours = neighboursOf(pipeline, Lists.filter(alike, run -> hasRunBeside(run, own)));
         List<String> foreign = Lists.filter(
                 published.indexes().names(),
-                other -> !pipeline.use().declared().contains(other)
+                other -> declaring().isEmpty()
+                        && !pipeline.use().declared().contains(other)
                         && skipsARunOf(index, other)
                         && skipsARunOf(other, index));
         return Lists.filter(
@@ -88,7 +90,7 @@ public record Gaps(PublishedRuns published, String index) {
                         ? Collections.disjoint(run.profile().use().declared(), foreign)
                         : !hasRunBeside(run, own)
                                 && !neighbours.contains(Kind.of(run))
-                                && mayBeANightBetween(run, own));
+                                && mayBeANightBetween(run, pipeline, own));
     }
 
     /** Until a run has declared the index, forgetting only takes an adoption back. */
@@ -171,13 +173,25 @@ public record Gaps(PublishedRuns published, String index) {
     }
 
     /** Once an index is in use, one common table name does not stop a night: the run must lack little but the index. */
-    private boolean mayBeANightBetween(Run run, Look own) {
+    private boolean mayBeANightBetween(Run run, RunProfile pipeline, Look own) {
         Look look = Look.of(run);
+        if (readsOnlyOtherRuns(run) && pipeline.reads().isEmpty() && !own.sharesASeriesWith(look)) {
+            return false;
+        }
         return indexesOf(run).isEmpty()
                 ? own.sharesASeriesWith(look)
                         || look.tables.containsAll(own.tables)
                         || (own.series.equals(look.series) && own.prefixes.equals(look.prefixes))
-                : published.indexes().haveMet(index, indexesOf(run));
+                : published.indexes().haveMet(index, indexesOf(run))
+                        || Kind.of(run).look.equals(Look.of(pipeline, List.of()));
+    }
+
+    /** As far as is known: a run has the record of its input from its commit on. */
+    private static boolean readsOnlyOtherRuns(Run run) {
+        Night night = run.profile().night();
+        return !run.profile().reads().isEmpty()
+                && night != null
+                && night.input().isEmpty();
     }
 
     private List<String> indexesOf(Run run) {

@@ -101,12 +101,16 @@ final class IndexRules {
                 : Lists.filter(
                         indexes.declaredBy(replaced.key()),
                         index -> !profile.use().declared().contains(index));
+        String exception = profile.use().claims().isEmpty()
+                ? "An index can be given up only for another."
+                : "If that index is given up, record the exception with `%s --skip`, and give --again."
+                        .formatted(AdoptAdvice.forRuns(List.of(replaced.key())));
         return lacking.stream().findFirst().map(index ->
                 """
                 Run '%s' has the unique index %s, which this pipeline does not declare, so replacing it would release its keys. \
                 Check --replaces, or add, for the table of what it bills:
                     %s
-                If that index is given up, record the exception with `%s --skip`, and give --again.""".formatted(replaced.key(), index, statementOf(index), AdoptAdvice.forRuns(List.of(replaced.key()))));
+                %s""".formatted(replaced.key(), index, statementOf(index), exception));
     }
 
     private String statementOf(String index) {

@@ -326,6 +326,20 @@ class IndexRulesTest {
         refuse(pipeline(fees, "FEE", day("3")), "--run fees-2");
     }
 
+    @Test
+    void aNightUnderAMisspeltIndexIsNamedOnceThatIsMended() {
+        bill("monday", declares(day("1")));
+        skipAll("dais");
+        bill("tuesday", declares(constant("dais", "day", "2")));
+        refuse(declares(day("2")), "--run tuesday");
+    }
+
+    @Test
+    void aReplacementWithoutAnyIndexIsNotAdvisedToSkip() {
+        bill("monday", declares(day("1")));
+        refuse(profile("monday", AGAIN), "given up only for another");
+    }
+
     private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
         IndexUse use = new IndexUse(List.of(claims), List.of(), List.of(series), List.of(), Waivers.NONE);
         return new RunProfile(true, tables, List.of(), null, null, use);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** A run that declared no index gets claims only on an operator's word, and only those of what it billed. */
 @ExtendWith(Office.Opener.class)
@@ -121,6 +122,53 @@ class AdoptedNightsTest {
         assertThat(office.adoptRuns(both, "first", query).expect(2).err()).contains("--index");
         office.adoptRuns(both, "first", query, "--index=$own_waybills").expect(0);
         office.assertClaimed(LINES + ON_IDS);
+    }
+
+    @Test
+    void aNightWithTheTimeOfItsIssueIsRebuiltButNotWithARenamedTotal() throws IOException {
+        String sql = """
+                CREATE TEMP TABLE $own_lines AS FROM 'in.parquet';
+                CREATE TABLE $own_bill AS SELECT 'Acme' AS customer, sum(id) AS total, now() AS issued, 'at ' || now() AS note FROM $own_lines;
+                """;
+        office.publish("first", sql);
+        assertThat(office.adopt(sql.replace("total", "net") + ON_IDS, "--run=$own-first")
+                        .expect(2)
+                        .err())
+                .contains("(total)", "--unverified");
+        office.adopt(sql + ON_IDS, "--run=$own-first").expect(0);
+        office.assertClaimed(sql + ON_IDS);
+    }
+
+    @Test
+    void aReportOfTheNightsUnderTheirTablesNameStopsNoNight() {
+        String night = LINES.replace(";", " ANTI JOIN claimed('$own') USING (id);") + ON_IDS;
+        office.publish("night-1", night);
+        office.publish("report", "CREATE TABLE $own_lines AS FROM 'published/$own-night-*/$own_lines/*.parquet'");
+        deliver(2, 4);
+        assertThat(table(office.publish("night-2", night), "*_lines")).containsExactly("3,Acme");
+    }
+
+    @Test
+    void aMonthInWordsIsNotCompared() {
+        office.publish("31-jan", LINES);
+        boolean refused = office.submit("1-feb", LINES, "replaces", office.key("31-jan"))
+                .path("refused")
+                .asBoolean(false);
+        ExpectedToFail.because(
+                "a correction stands in two months that its keys spell in words",
+                () -> assertThat(refused).isTrue());
+    }
+
+    @Test
+    void aNightWithoutItsIndexItsSeriesAndATableIsNotRecognised() {
+        String night = LINES + ON_IDS + "CREATE TABLE $own_invoice AS SELECT next_number('$own', 1) AS no;";
+        office.publish("monday", night);
+        deliver(3, 6);
+        office.publish("tuesday", LINES);
+        boolean refused = office.submit("tuesday-b", night).path("refused").asBoolean(false);
+        ExpectedToFail.because(
+                "a night that lost more than its index is billed again",
+                () -> assertThat(refused).isTrue());
     }
 
     private static String invoices(String kind) {

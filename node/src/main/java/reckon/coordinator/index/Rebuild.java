@@ -76,7 +76,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                         .formatted(request.file(), run.key()));
         StringBuilder preamble = new StringBuilder(AdoptionSql.asItRan(request.file(), request.sql(), admitted));
         List<String> compared = new ArrayList<>();
-        for (String table : tablesOf(run)) {
+        for (String table : Lists.filter(tablesOf(run), name -> !name.equals(RunProfile.REJECTS_TABLE))) {
             List<Column> columns = comparable(run, table, pipeline);
             if (!columns.isEmpty()) {
                 preamble.append(AdoptionSql.comparison(run.key(), table, columns, compared.size()));
@@ -110,24 +110,31 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     /** The columns that the pipeline and the run both give the table, without numbers and random values. */
     private List<Column> comparable(Run run, String table, Pipeline pipeline) {
         SortedMap<String, List<String>> drawn = new KeyOrigins(pipeline.steps()).drawnOutputs();
-        List<Column> own = pipeline.steps().stream()
-                .filter(step -> step.role() == Pipeline.Role.OUTPUT
-                        && step.name().equalsIgnoreCase(table)
-                        && !table.equals(RunProfile.REJECTS_TABLE))
-                .flatMap(step -> step.body().columns().stream()
-                        .filter(column ->
-                                !drawn.getOrDefault(step.name(), List.of()).contains(column.name())))
-                .toList();
+        List<Column> old;
         try {
-            List<Column> old = own.isEmpty()
-                    ? own
-                    : builder.columnsOf(builder.ofTables(run, "FROM " + Sql.identifier(table)), request);
-            return Lists.filter(
-                    own, column -> old.stream().map(Column::name).anyMatch(column.name()::equalsIgnoreCase));
+            old = builder.columnsOf(builder.ofTables(run, "FROM " + Sql.identifier(table)), request);
         } catch (ReckonException e) {
             goOnWithout(e);
             return List.of();
         }
+        List<String> unmatched = new ArrayList<>(Lists.map(old, Column::name));
+        List<Column> common = new ArrayList<>();
+        for (Pipeline.Step step : Lists.filter(
+                pipeline.steps(),
+                each -> each.role() == Pipeline.Role.OUTPUT && each.name().equalsIgnoreCase(table))) {
+            for (Column column : step.body().columns()) {
+                if (unmatched.removeIf(column.name()::equalsIgnoreCase)
+                        && !drawn.getOrDefault(step.name(), List.of()).contains(column.name())) {
+                    common.add(column);
+                }
+            }
+        }
+        if (!unmatched.isEmpty()) {
+            goOnWithout(
+                    "This pipeline lacks %s (%s), which run '%s' published. Adopt with a copy of the SQL as it ran then, with the index added."
+                            .formatted(table, String.join(", ", unmatched), run.key()));
+        }
+        return common;
     }
 
     private List<String> tablesOf(Run run) {

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
-import reckon.plan.Type;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.KeyColumn;
@@ -85,14 +84,20 @@ public final class AdoptionSql {
         return "adopted_difference_" + table;
     }
 
-    /** Compares a table with the one that the run published. The last digits of a DOUBLE depend on the release. */
+    /** The last digits of a DOUBLE depend on the release, and the ledger lacks those of a run's clock. */
+    private static String comparableText(Column column) {
+        String name = Sql.identifier(column.name());
+        return switch (column.type().kind()) {
+            case DOUBLE -> "CAST(TRY_CAST(%s AS FLOAT) AS VARCHAR)".formatted(name);
+            case TIMESTAMP, TIMESTAMPTZ, TIME, TIMETZ, VARCHAR ->
+                "regexp_replace(CAST(%s AS VARCHAR), '(:[0-9]{2}:[0-9]{2})[.][0-9]+', '\\1')".formatted(name);
+            default -> "CAST(%s AS VARCHAR)".formatted(name);
+        };
+    }
+
+    /** Compares a table with the one that the run published. */
     public static String comparison(String run, String table, List<Column> columns, int position) {
-        String values = each(
-                columns,
-                i -> (columns.get(i).type().kind() == Type.Kind.DOUBLE
-                                ? "CAST(TRY_CAST(%s AS FLOAT) AS VARCHAR) AS %s"
-                                : "CAST(%s AS VARCHAR) AS %s")
-                        .formatted(Sql.identifier(columns.get(i).name()), ClaimedKeys.key(i)));
+        String values = each(columns, i -> comparableText(columns.get(i)) + " AS " + ClaimedKeys.key(i));
         return """
                 CREATE TABLE %s AS SELECT true AS differs FROM (SELECT %s, 1 AS side FROM %s UNION ALL \
                 SELECT %2$s, -1 AS side FROM %s) GROUP BY %s HAVING sum(side) <> 0 LIMIT 1;
