@@ -86,7 +86,7 @@ public record Gaps(PublishedRuns published, String index) {
                         && skipsARunOf(other, index));
         return Lists.filter(
                 alike,
-                run -> isNewTo(run, own)
+                run -> isNewTo(run, pipeline, own)
                         ? Collections.disjoint(run.profile().use().declared(), foreign)
                         : !hasRunBeside(run, own)
                                 && !neighbours.contains(Kind.of(run))
@@ -154,15 +154,14 @@ public record Gaps(PublishedRuns published, String index) {
     }
 
     /** Whether no run with the index has been as like this one as the pipeline is, which may be joining another's index. */
-    private boolean isNewTo(Run run, Look own) {
+    private boolean isNewTo(Run run, RunProfile pipeline, Look own) {
         Look look = Look.of(run);
         List<String> common = Lists.filter(List.copyOf(look.tables), own.tables::contains);
         // A run with an index guards its series itself, and two pipelines may begin each year's together.
         boolean bySeries = indexesOf(run).isEmpty() && own.sharesASeriesWith(look);
-        return lastDeclaring(other -> look.isLike(other)
-                        && other.tables.containsAll(common)
-                        && (!bySeries || other.sharesASeriesWith(look)))
-                .isEmpty();
+        List<String> indexes = Lists.filter(indexesOf(run), pipeline.use().declared()::contains);
+return declaring().reversed().stream().filter(other -> indexesOf(other).containsAll(indexes)).map(Look::of)
+.noneMatch(other -> look.isLike(other) && other.tables.containsAll(common) && (!bySeries || other.sharesASeriesWith(look)));
     }
 
     private boolean hasRunBeside(Run run, Look own) {

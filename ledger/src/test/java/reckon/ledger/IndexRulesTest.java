@@ -106,9 +106,10 @@ class IndexRulesTest {
         bill("monday", declares(day("1")));
         refuse(declares(IDS), "--skip");
         skipAll("ids");
-        bill("january", declares(IDS));
+        RunProfile fees = pipeline(List.of("invoices", "fees"), "INV", IDS);
+bill("january", fees);
         bill("tuesday", declares(day("2")));
-        bill("february", declares(IDS));
+        bill("february", fees);
         refuse(declares(day("2")), "by 'tuesday'");
         refuse(profile("tuesday", Waivers.NONE, IDS), "unique index days");
         refuse(profile(null, AGAIN), "does not declare");
@@ -340,7 +341,17 @@ class IndexRulesTest {
         refuse(profile("monday", AGAIN), "given up only for another");
     }
 
-    private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
+    @Test
+    void aRegionWithAnIndexOfItsOwnNeedsItsNightsInOneThatItJoins() {
+        List<String> tables = List.of("invoices");
+        bill("north-1", declares(day("1")));
+        amend(indexes().skipsOf(ledger.run("north-1"), List.of("south")));
+        ledger.publish("south-1", pipeline(tables, "SOUTH", constant("south", "day", "1")));
+        bill("north-2", declares(day("2")));
+        refuse(pipeline(tables, "SOUTH", day("3"), constant("south", "day", "2")), "--run south-1");
+    }
+
+private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
         IndexUse use = new IndexUse(List.of(claims), List.of(), List.of(series), List.of(), Waivers.NONE);
         return new RunProfile(true, tables, List.of(), null, null, use);
     }
