@@ -1,5 +1,6 @@
 package reckon.ledger;
 
+import reckon.plan.index.KeyColumn;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -182,8 +183,11 @@ return declaring().reversed().stream().filter(other -> indexesOf(other).contains
                         || look.tables.containsAll(own.tables)
                         || (own.series.equals(look.series) && own.prefixes.equals(look.prefixes))
                 : published.indexes().haveMet(index, indexesOf(run))
-                        || Kind.of(run).look.equals(Look.of(pipeline, List.of()));
-    }
+                        || (Kind.of(run).look.equals(Look.of(pipeline, List.of())) && indexesOf(run).stream().anyMatch(this::hasItsColumns)); }
+
+private boolean hasItsColumns(String other) {
+return KeyColumn.match(published.indexes().columnsOf(index), published.indexes().columnsOf(other));
+}
 
     /** As far as is known: a run has the record of its input from its commit on. */
     private static boolean readsOnlyOtherRuns(Run run) {

@@ -106,10 +106,9 @@ class IndexRulesTest {
         bill("monday", declares(day("1")));
         refuse(declares(IDS), "--skip");
         skipAll("ids");
-        RunProfile fees = pipeline(List.of("invoices", "fees"), "INV", IDS);
-bill("january", fees);
+        bill("january", declares(IDS));
         bill("tuesday", declares(day("2")));
-        bill("february", fees);
+        bill("february", declares(IDS));
         refuse(declares(day("2")), "by 'tuesday'");
         refuse(profile("tuesday", Waivers.NONE, IDS), "unique index days");
         refuse(profile(null, AGAIN), "does not declare");
