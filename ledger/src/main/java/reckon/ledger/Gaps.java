@@ -1,6 +1,5 @@
 package reckon.ledger;
 
-import reckon.plan.index.KeyColumn;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
+import reckon.plan.index.KeyColumn;
 import reckon.plan.night.Night;
 
 /**
@@ -161,8 +161,12 @@ public record Gaps(PublishedRuns published, String index) {
         // A run with an index guards its series itself, and two pipelines may begin each year's together.
         boolean bySeries = indexesOf(run).isEmpty() && own.sharesASeriesWith(look);
         List<String> indexes = Lists.filter(indexesOf(run), pipeline.use().declared()::contains);
-return declaring().reversed().stream().filter(other -> indexesOf(other).containsAll(indexes)).map(Look::of)
-.noneMatch(other -> look.isLike(other) && other.tables.containsAll(common) && (!bySeries || other.sharesASeriesWith(look)));
+        return declaring().reversed().stream()
+                .filter(other -> indexesOf(other).containsAll(indexes))
+                .map(Look::of)
+                .noneMatch(other -> look.isLike(other)
+                        && other.tables.containsAll(common)
+                        && (!bySeries || other.sharesASeriesWith(look)));
     }
 
     private boolean hasRunBeside(Run run, Look own) {
@@ -183,11 +187,14 @@ return declaring().reversed().stream().filter(other -> indexesOf(other).contains
                         || look.tables.containsAll(own.tables)
                         || (own.series.equals(look.series) && own.prefixes.equals(look.prefixes))
                 : published.indexes().haveMet(index, indexesOf(run))
-                        || (Kind.of(run).look.equals(Look.of(pipeline, List.of())) && indexesOf(run).stream().anyMatch(this::hasItsColumns)); }
+                        || (Kind.of(run).look.equals(Look.of(pipeline, List.of()))
+                                && indexesOf(run).stream().anyMatch(this::hasItsColumns));
+    }
 
-private boolean hasItsColumns(String other) {
-return KeyColumn.match(published.indexes().columnsOf(index), published.indexes().columnsOf(other));
-}
+    private boolean hasItsColumns(String other) {
+        return KeyColumn.match(
+                published.indexes().columnsOf(index), published.indexes().columnsOf(other));
+    }
 
     /** As far as is known: a run has the record of its input from its commit on. */
     private static boolean readsOnlyOtherRuns(Run run) {

@@ -350,7 +350,7 @@ class IndexRulesTest {
         refuse(pipeline(tables, "SOUTH", day("3"), constant("south", "day", "2")), "--run south-1");
     }
 
-private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
+    private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
         IndexUse use = new IndexUse(List.of(claims), List.of(), List.of(series), List.of(), Waivers.NONE);
         return new RunProfile(true, tables, List.of(), null, null, use);
     }

@@ -100,7 +100,8 @@ class LostStagingTest {
     @Test
     void runIsMadeAgainFromAPlainCopyAndItsOpenKeyTakesNoOtherInput() throws IOException {
         String text = "item\n" + "parcel\n".repeat(100_000);
-        String sql = "CREATE TABLE bills AS SELECT next_number('INV', 1) AS no, max(item) FROM read_csv('large.csv');" + "CREATE TEMP TABLE items AS SELECT 'large' AS item; CREATE UNIQUE INDEX billed_items ON items (item)";
+        String sql = "CREATE TABLE bills AS SELECT next_number('INV', 1) AS no, max(item) FROM read_csv('large.csv');"
+                + "CREATE TEMP TABLE items AS SELECT 'large' AS item; CREATE UNIQUE INDEX billed_items ON items (item)";
         try (Outpost cluster = Outpost.on(folder, warehouse())) {
             Path file = write(cluster.input, text);
             Path corrected =
