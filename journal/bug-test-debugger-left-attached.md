@@ -4,8 +4,8 @@
 
 **How it showed.** In `GridFaultsTest`, two workers took no debugger, and a later run never ended.
 
-**Cause.** It is not confirmed, since the failure did not come again. `Trap.close` left in the background with its breakpoints still set, and nobody waited for it.
+**Cause.** It is not confirmed, since the failure did not come again. `Trap.close` left in the background with its breakpoints still set.
 
-**Fix.** The trap removes its breakpoints first, and waits until it has left each awake worker. If that hangs, the test that caused it now fails by name.
+**Fix.** The trap removes its breakpoints before it leaves. I also had it wait for each awake worker, but an independent reader (a model) showed that all workers are paused at that moment, so that wait went again. The next trap waits until it can attach.
 
 **Test.** `GridFaultsTest`.

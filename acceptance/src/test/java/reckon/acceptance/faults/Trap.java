@@ -81,10 +81,7 @@ final class Trap implements AutoCloseable {
     /** A paused worker lets its threads go once it is woken. */
     @Override
     public void close() {
-        machines.forEach((worker, machine) -> {
-            Thread leaving = Thread.ofPlatform().daemon().start(() -> leave(machine));
-            Wait.until("the debugger has left " + worker, () -> !leaving.isAlive() || !worker.isAwake());
-        });
+        machines.values().forEach(machine -> Thread.ofPlatform().daemon().start(() -> leave(machine)));
     }
 
     /** The breakpoints go first, so that no thread reaches one while the debugger leaves. */
