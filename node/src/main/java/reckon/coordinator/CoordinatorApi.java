@@ -279,10 +279,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 waiting.stream().map(ticket -> ticket.id).toList(),
                 RecordedAnswers.ticketOf("cancel", request).orElse(null)));
         leader.admission().stopCancelled();
-        Optional<Run> run = reply instanceof Reply.Changed changed
-                ? Optional.of(changed.run())
-                : majority.read(view -> view.unfailedRun(key))
-                        .filter(found -> !found.state().isUndecided());
+        Optional<Run> run = majority.read(view -> outcomeOfCancel(reply, key, view));
         run.ifPresent(leader.publisher()::requireRecordOf);
         run.ifPresent(leader.views()::requireCommitRecorded);
         return run.map(leader.views()::status)
@@ -290,6 +287,13 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                         .filter(ticket -> majority.read(view -> view.isCancelled(ticket.id)))
                         .findFirst()
                         .map(ticket -> RunViews.cancelled(ticket.submission)));
+    }
+
+    /** A refusal does not carry its run. One that was admitted since is not ended, and so is no answer. */
+    static Optional<Run> outcomeOfCancel(Reply reply, String key, LedgerView now) {
+        return reply instanceof Reply.Changed changed
+                ? Optional.of(changed.run())
+                : now.unfailedRun(key).filter(found -> !found.state().isUndecided());
     }
 
     /** Answers when the files are gone, and the warehouse has the record. */
