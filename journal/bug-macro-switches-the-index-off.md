@@ -8,8 +8,10 @@ statement. DuckDB bound all of it with the user's macros in scope.
 
 **Fix.** `HidingMacros` renames each macro that has a built-in function's name, with the calls that the user wrote, before Reckon adds any
 text. So no later rewrite needs to know. The limit on rejects is added earlier, and names its functions in full. A macro is refused if it
-has an operator's name, or if an earlier view or macro calls the function that it hides. The price is that an unaliased column is now named
-`"own lower"(s)`, and that a pipeline with a scalar macro `range` must call the table function as `system.main.range`.
+has an operator's name, or if an earlier view or macro calls the function that it hides.
+A second tester showed that the first version published an unaliased column under the new name, and renamed `FROM range(3)` and
+`* REPLACE` too. Columns now get their written names back, and those two are left alone. Where one name is used as both a scalar and
+a table function in another way, as after a comma, the statement still fails to bind, and `system.main.range` is the way on.
 
 **Test.** `HidingMacrosTest`, and two cases of `ChecksTest.fails`.
 

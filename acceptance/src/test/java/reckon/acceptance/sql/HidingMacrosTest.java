@@ -72,6 +72,24 @@ class HidingMacrosTest {
     }
 
     @Test
+    void aColumnWithoutAnAliasIsNamedAsWritten() {
+        String sql = MACROS
+                + "CREATE MACRO month(x) AS x; CREATE VIEW v AS SELECT round(id, 1), month(id) FROM t; CREATE TABLE r AS FROM v";
+        assertThat(RunningCluster.rows("SELECT column_name FROM (DESCRIBE FROM '"
+                        + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet')"))
+                .containsExactly("round(id, 1)", "\"month\"(id)");
+    }
+
+    @Test
+    void aScalarMacroHidesNoTableFunctionOrKeyword() {
+        String sql = "CREATE MACRO range(x) AS max(x) - min(x); CREATE MACRO replace(x) AS x + 1;"
+                + " CREATE TABLE r AS SELECT * REPLACE (replace(v) AS v) FROM (SELECT range(i) AS v FROM range(3) t(i))";
+        assertThat(RunningCluster.rows(
+                        "FROM '" + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
+                .containsExactly("3");
+    }
+
+    @Test
     void theUsersCallsGetTheMacros() {
         String sql = MACROS
                 + "CREATE MACRO tenths(x) AS round(x, 1); CREATE TABLE r AS SELECT min(1, 2), tenths(1.25), (3).typeof(), system.main.round(1.25, 1), median(amount) FROM t";

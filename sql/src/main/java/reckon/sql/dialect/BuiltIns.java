@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import reckon.sql.Session;
 
-/** The names of the functions that every database has. They are listed once, and only for a pipeline that needs them. */
+/** The keywords, and the names of the functions that every database has. They are listed once, and only for a pipeline that needs them. */
 public final class BuiltIns {
     private static Set<String> known = Set.of();
 
@@ -13,7 +13,8 @@ public final class BuiltIns {
     /** Not in the class's initialiser, which a planning that is given up would break for good. */
     private static synchronized Set<String> withKinds() {
         if (known.isEmpty()) {
-            String query = "SELECT DISTINCT function_type || ' ' || lower(function_name) FROM duckdb_functions()";
+            String query = "SELECT DISTINCT function_type || ' ' || lower(function_name) FROM duckdb_functions()"
+                    + " UNION SELECT 'keyword ' || keyword_name FROM duckdb_keywords()";
             known = Session.withEmptyDatabase("UTC", session -> session.column(query)).stream()
                     .map(String::valueOf)
                     .collect(Collectors.toUnmodifiableSet());
@@ -27,6 +28,10 @@ public final class BuiltIns {
 
     static boolean isMacro(String name) {
         return withKinds().contains("macro " + name);
+    }
+
+    public static boolean isKeyword(String name) {
+        return withKinds().contains("keyword " + name);
     }
 
     public static boolean givesValue(String name) {

@@ -14,6 +14,7 @@ import reckon.sql.Session;
 import reckon.sql.cast.WrittenCasts;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Token;
 import tools.jackson.databind.JsonNode;
 
@@ -96,7 +97,7 @@ public final class Mends {
                 called = calledBy(statement);
             }
         }
-        return statement;
+        return HidingMacros.withWrittenNames(statement, writtenPlan);
     }
 
     private void rewrite(Definition macro, Mend mend) {

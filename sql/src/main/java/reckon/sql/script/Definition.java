@@ -41,7 +41,8 @@ public record Definition(Kind kind, String name, List<String> columns, boolean r
 
     /** The same statement with another query, at the same place in the file and with the names of the plan's columns. */
     public Definition with(JsonNode plan, String query) {
-        List<String> columnNames = Lists.map(Nodes.list(plan, "expressions"), column -> Nodes.text(column, "alias"));
+        List<String> columnNames = Lists.map(
+                Nodes.list(plan, "expressions"), column -> HidingMacros.asWritten(Nodes.text(column, "alias")));
         return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line);
     }
 

@@ -1,14 +1,19 @@
 package reckon.sql.script;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.bind.Restrictions;
 import reckon.sql.dialect.BuiltIns;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Renames each macro that has a built-in function's name, with the calls that the user wrote after it. DuckDB would
@@ -23,15 +28,17 @@ public final class HidingMacros {
 
     private static final String PREFIX = "own ";
 
+    private static final Pattern RENAMED_CALL = Pattern.compile("\"" + PREFIX + "(\\w+)\"\\(");
+
     private HidingMacros() {}
 
     public static List<Definition> renamed(List<Definition> pipeline) {
-        Set<String> hidden = new HashSet<>();
+        Map<String, Definition> hidden = new HashMap<>();
         List<Definition> result = new ArrayList<>();
         for (Definition written : pipeline) {
             Definition statement = written.withEdits(calls(written, hidden));
             if (written.kind() == Definition.Kind.MACRO && hidesFunction(written)) {
-                if (hidden.add(written.key())) {
+                if (hidden.put(written.key(), written) == null) {
                     refuseEarlierCalls(written, result);
                 }
                 statement = statement.renamed(
@@ -40,6 +47,19 @@ public final class HidingMacros {
             result.add(statement);
         }
         return result;
+    }
+
+    /** The statement, with a column list if DuckDB would name a column after a renamed call. */
+    public static Definition withWrittenNames(Definition statement, JsonNode plan) {
+        boolean showsOne = Nodes.list(plan, "expressions").stream()
+                .anyMatch(column ->
+                        RENAMED_CALL.matcher(Nodes.text(column, "alias")).find());
+        return showsOne ? statement.with(plan, statement.body().text()) : statement;
+    }
+
+    /** The name that DuckDB would give the column if no macro had been renamed. */
+    static String asWritten(String column) {
+        return RENAMED_CALL.matcher(column).replaceAll(call -> BuiltIns.isKeyword(call.group(1)) ? "\"$1\"(" : "$1(");
     }
 
     /** SQL of Reckon's that is put into the user's text, with each call's function named in full. */
@@ -55,7 +75,7 @@ public final class HidingMacros {
     private static void refuseEarlierCalls(Definition macro, List<Definition> earlier) {
         for (Definition statement : earlier) {
             boolean bindsLate = statement.kind() == Definition.Kind.MACRO || statement.kind() == Definition.Kind.VIEW;
-            if (bindsLate && !calls(statement, Set.of(macro.key())).isEmpty()) {
+            if (bindsLate && !calls(statement, Map.of(macro.key(), macro)).isEmpty()) {
                 throw new Refusal(
                         macro.line(),
                         "the macro " + macro.name() + " hides a function that line " + statement.line()
@@ -65,9 +85,7 @@ public final class HidingMacros {
     }
 
     private static boolean hidesFunction(Definition macro) {
-        Fragment body = macro.body();
-        boolean isTable = body.at(body.closing(0) + 2).is("table");
-        boolean hides = isTable ? BuiltIns.givesTable(macro.key()) : BuiltIns.givesValue(macro.key());
+        boolean hides = isTable(macro) ? BuiltIns.givesTable(macro.key()) : BuiltIns.givesValue(macro.key());
         boolean isOperator = hides && !macro.key().matches("\\w+");
         if (isOperator || RESERVED.contains(macro.key())) {
             throw new Refusal(macro.line(), macro.name() + " is built in, and cannot be defined again");
@@ -75,17 +93,36 @@ public final class HidingMacros {
         return hides;
     }
 
-    private static List<Fragment.Edit> calls(Definition statement, Set<String> hidden) {
+    private static List<Fragment.Edit> calls(Definition statement, Map<String, Definition> hidden) {
         Fragment sql = statement.body();
         List<Fragment.Edit> edits = new ArrayList<>();
         for (int call = 0; call < sql.size(); call++) {
-            if (hidden.contains(sql.callAt(call))
+            Definition macro = hidden.get(sql.callAt(call));
+            if (macro != null
+                    && (isTable(macro) || !readsTable(sql, call))
+                    && !replacesColumns(sql, call)
                     && !isOfSystem(sql, call)
                     && (opensFormula(statement, call) || !Restrictions.hasColumnList(sql, call))) {
                 edits.add(new Fragment.Edit(call, call, Sql.identifier(PREFIX + sql.callAt(call))));
             }
         }
         return edits;
+    }
+
+    private static boolean isTable(Definition macro) {
+        return macro.body().at(macro.body().closing(0) + 2).is("table");
+    }
+
+    /** As in {@code FROM range(3)}, which no scalar macro hides. */
+    private static boolean readsTable(Fragment sql, int name) {
+        return BuiltIns.givesTable(sql.callAt(name))
+                && Stream.of("from", "join", "lateral").anyMatch(sql.at(name - 1)::is)
+                && !sql.at(name - 2).is("distinct");
+    }
+
+    /** As in {@code * REPLACE (2 AS v)}. */
+    private static boolean replacesColumns(Fragment sql, int name) {
+        return sql.at(name).is("replace") && sql.at(sql.next(name + 2, "as")).is("as");
     }
 
     /** The one place where a call can follow {@code AS}. */
