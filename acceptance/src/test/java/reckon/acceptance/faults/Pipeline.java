@@ -21,7 +21,7 @@ enum Pipeline {
     REPORT("SELECT '' AS series, 0 AS no LIMIT 0"),
     SKEWED("SELECT '' AS series, 0 AS no LIMIT 0"),
     SETTLEMENT("""
-            SELECT 'FRT-' || entity AS series, invoice_no AS no FROM published.freight_invoices
+            SELECT 'INV-' || entity AS series, invoice_no AS no FROM published.invoices
             UNION ALL SELECT 'CRN-' || entity, credit_note_no FROM published.credit_notes
             UNION ALL SELECT 'STM', statement_no FROM published.carrier_statements
             UNION ALL SELECT 'JRN', entry_no FROM published.journal"""),
@@ -74,14 +74,13 @@ enum Pipeline {
         return sql.replace("CREATE VIEW", "CREATE TEMP TABLE");
     }
 
-    /** All nights of a trial settle one generated day, so they claim their own names in its place. Its invoices are named apart from those of {@link #BILLING}, beside which its index would be refused. */
+    /** All nights of a trial settle one generated day, so they claim their own names in its place. They do so in the index of {@link #BILLING}, since another would be refused beside its tables and series.
+     */
     private static String settlement() throws IOException {
-        return Settlement.sql(false, NightWriter.Format.PARQUET)
-                        .replaceAll("(?m)^CREATE UNIQUE INDEX .*", "")
-                        .replaceAll("\\binvoices\\b", "freight_invoices")
-                        .replace("'INV-'", "'FRT-'")
+        return Settlement.sql(false, NightWriter.Format.PARQUET).replaceAll("(?m)^CREATE UNIQUE INDEX .*", "")
                 + "CREATE TABLE nights AS SELECT getvariable('night') AS night;"
-                + "CREATE UNIQUE INDEX settled_nights ON nights (night);";
+                + "CREATE TEMP TABLE tonight AS SELECT getvariable('night') AS night, CAST(-1 AS BIGINT) AS customer;"
+                + "CREATE UNIQUE INDEX invoiced_customers ON tonight (night, customer);";
     }
 
     private static String resource(String name) throws IOException {
