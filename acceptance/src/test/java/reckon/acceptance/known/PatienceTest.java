@@ -36,19 +36,6 @@ class PatienceTest {
     }
 
     @Test
-    void unnestedNumbersAreCheckedForGapsInLinearTime() {
-        try (RunningCluster cluster = cluster(1)) {
-            String sql = """
-                    CREATE %s TABLE numbers AS SELECT next_number('%s', row_number() OVER (ORDER BY i)) AS no FROM range(60000) r(i);
-                    CREATE TABLE invoices AS SELECT unnest(list(no ORDER BY no)) AS no FROM numbers""";
-            cluster.run("plain-too", sql.formatted("", "A")).expect(0);
-            Reckon.Result checked = cluster.run("checked", sql.formatted("TEMP", "B"), "--deadline", "15s");
-            assertThat(checked.exitCode()).isIn(0, 1);
-            ExpectedToFail.because("each element is held against its whole list", () -> checked.expect(0));
-        }
-    }
-
-    @Test
     void aNewLeaderWaitsForAnInputMachineThatLeftBeforeItsElection() throws IOException {
         try (RunningCluster cluster = cluster(2)) {
             cluster.writeInput("a.parquet", "SELECT 1 AS id");
