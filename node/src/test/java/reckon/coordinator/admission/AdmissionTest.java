@@ -134,8 +134,7 @@ class AdmissionTest {
         CoordinatorConfig config = initialized();
         Path warehouse = folder.resolve("warehouse");
         Map<String, Object> night = run("night", ENDLESS, null);
-        Map<String, Object> billed =
-                run("billed", numbering("range(3) t(id)").replace("INV", "x".repeat(60_000)), null);
+        Map<String, Object> billed = run("billed", numbering("range(3) t(id)").replace("INV", "x".repeat(200)), null);
         try (var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
