@@ -1,5 +1,8 @@
 package reckon.acceptance.cluster;
 
+import reckon.client.Client;
+import reckon.local.LocalCluster;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
@@ -144,15 +147,14 @@ class CommandsTest {
     }
 
     @Test
-    void aBadRowFailsTheRunOnceAndItsKeyRunsAgain() {
+    void aBadRowFailsTheRunOnceAndItsKeyRunsAgain() throws IOException {
         String bad = NUMBERED
                 + "CREATE TABLE amounts AS SELECT CAST(amount AS INT) AS amount FROM read_parquet('orders/*.parquet');";
         JsonNode failed =
                 cluster.run("bad", bad, "--set", "series=BAD").expect(1).json();
         assertThat(failed.path("state").asString()).isEqualTo("failed");
         assertThat(failed.path("error").asString()).contains("'two'", "amounts");
-        assertThat(failed.path("attempts").asInt())
-                .isLessThanOrEqualTo(failed.path("tasks").asInt());
+        assertThat(tasksTriedBy("bad")).isNotEmpty().doesNotHaveDuplicates();
         assertThat(cluster.warehouse().resolve("bad")).doesNotExist();
         cluster.call("output", "bad").expect(1);
 
@@ -342,5 +344,18 @@ class CommandsTest {
                         .expect(2)
                         .err())
                 .contains("token");
+    }
+
+    /** The stage and task of each attempt, without the copies that a busy machine brings about. */
+    private static List<String> tasksTriedBy(String key) throws IOException {
+        return new LocalCluster(cluster.dir())
+                .client(Duration.ofMinutes(1))
+                .get(Client.runPath(key) + "/detail")
+                .orElseThrow()
+                .path("attempts")
+                .valueStream()
+                .filter(attempt -> !attempt.get(7).asBoolean())
+                .map(attempt -> attempt.get(0) + "." + attempt.get(1))
+                .toList();
     }
 }

@@ -1,5 +1,8 @@
 package reckon.acceptance.nights;
 
+import tools.jackson.databind.JsonNode;
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.nights.Office.BILLING;
 import static reckon.acceptance.nights.Office.events;
@@ -122,18 +125,33 @@ class DeliveryTest {
     void aCsvFileThatIsStillBeingWrittenIsNotBilledShort() throws Exception {
         Path file = office.write("orders/a.csv", events(0, 100));
         String line = "7,7,1.00,dock 0,2027-01-04 00:00:07\n";
-        Files.writeString(file, line, StandardOpenOption.APPEND);
-        var submitted = CompletableFuture.supplyAsync(() -> office.submit("first", COUNT), Thread::startVirtualThread);
-        int rows = 101;
-        for (; !submitted.isDone(); rows += 100) {
-            Thread.sleep(2_000);
+        String index = " CREATE UNIQUE INDEX $own ON total_$own (n);";
+        String count = "CREATE TABLE total_$own AS SELECT count(*) AS n FROM read_csv('orders/*.csv');" + index;
+        // The night waits for this run's index, so its file grows before it ends however slow the test is.
+        var ahead = submitUntil("running", "ahead", "CREATE TABLE total_$own AS SELECT count(*) AS n FROM range(1000000000000000) WHERE hash(range) = 0;" + index);
+        CompletableFuture<JsonNode> night;
+        try {
+            Instant written = Files.getLastModifiedTime(Files.writeString(file, line, StandardOpenOption.APPEND)).toInstant();
+            night = submitUntil("queued", "first", count);
+            assertThat(Instant.now()).as("the end of the wait for a writer").isAfter(written.plusSeconds(3));
             Files.writeString(file, line.repeat(100), StandardOpenOption.APPEND);
+        } finally {
+            office.call(List.of("cancel", office.key("ahead"))).expect(0);
+            ahead.get();
         }
-        // On a busy machine the file may grow while it is pinned.
-        assertThat(submitted.get().path("error").asString(""))
+        assertThat(night.get().path("error").asString(""))
                 .containsPattern("orders/a.csv (is still being written|has changed)");
         assertThat(RunningCluster.table(office.publish("first", COUNT), "total"))
-                .containsExactly("" + rows);
+                .containsExactly("201");
+    }
+
+    private CompletableFuture<JsonNode> submitUntil(String state, String name, String sql) {
+        var run = CompletableFuture.supplyAsync(() -> office.submit(name, sql), Thread::startVirtualThread);
+        while (office.status(office.key(name)).filter(now -> now.path("state").asString().equals(state)).isEmpty()) {
+            assertThat(run).isNotDone();
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+        return run;
     }
 
     @Test
