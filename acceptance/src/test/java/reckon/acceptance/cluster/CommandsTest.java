@@ -1,8 +1,5 @@
 package reckon.acceptance.cluster;
 
-import reckon.client.Client;
-import reckon.local.LocalCluster;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
@@ -10,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.client.Client;
+import reckon.local.LocalCluster;
 import reckon.plan.Installation;
 import tools.jackson.databind.JsonNode;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class Node {
     private volatile @Nullable Process process;
     private volatile boolean paused;
     private @Nullable Address debugAddress;
+    private final Map<Process, Debugger> debuggers = new HashMap<>();
 
     Node(String id, int machine, Path trial, List<String> wrapper, List<String> arguments) {
         this(id, machine, trial, Installation.reckon(wrapper, arguments));
@@ -70,8 +72,15 @@ final class Node {
                         String::concat);
     }
 
-    Address debugAddress() {
-        return Objects.requireNonNull(debugAddress, id + " takes no debugger");
+    Debugger debugger() {
+        Address address = Objects.requireNonNull(debugAddress, id + " takes no debugger");
+        Process current = alive();
+        Wait.until(
+                id + " takes a debugger",
+                () -> debuggers.computeIfAbsent(
+                                current, _ -> Debugger.attach(address).orElse(null))
+                        != null);
+        return Objects.requireNonNull(debuggers.get(current));
     }
 
     boolean isStarted() {

@@ -2,28 +2,21 @@ package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.jdi.Bootstrap;
 import com.sun.jdi.Method;
 import com.sun.jdi.ReferenceType;
 import com.sun.jdi.VMDisconnectedException;
-import com.sun.jdi.VirtualMachine;
-import com.sun.jdi.connect.AttachingConnector;
-import com.sun.jdi.connect.Connector;
-import com.sun.jdi.connect.IllegalConnectorArgumentsException;
-import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.ClassPrepareEvent;
 import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.ClassPrepareRequest;
 import com.sun.jdi.request.EventRequest;
 import com.sun.jdi.request.EventRequestManager;
-import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import reckon.net.Address;
 
 /**
  * A debugger's breakpoint in every awake worker. A thread that reaches it goes on only when the test lets it, so no run can
@@ -46,20 +39,12 @@ final class Trap implements AutoCloseable {
     }
 
     private final Place place;
-    private final Map<Node, VirtualMachine> machines = new LinkedHashMap<>();
+    private final List<InWorker> parts;
 
     Trap(List<Node> workers, Place place) {
         this.place = place;
-        for (Node worker : workers.stream().filter(Node::isAwake).toList()) {
-            // It listens again a moment after the last debugger has left.
-            Wait.until(worker + " takes a debugger", () -> attach(worker));
-        }
-        for (VirtualMachine machine : machines.values()) {
-            ClassPrepareRequest loading = machine.eventRequestManager().createClassPrepareRequest();
-            loading.addClassFilter(place.type);
-            enable(loading);
-            machine.classesByName(place.type).forEach(this::arm);
-        }
+        parts = workers.stream().filter(Node::isAwake).map(InWorker::new).toList();
+        parts.forEach(InWorker::set);
     }
 
     /** Lets threads pass until one is wanted, and returns its worker. That thread stays until the trap is closed. */
@@ -69,8 +54,9 @@ final class Trap implements AutoCloseable {
             assertThat(isTooLate.getAsBoolean())
                     .as("the run has ended, and never was at %s at the chosen moment", place)
                     .isFalse();
-            held[0] = machines.keySet().stream()
-                    .filter(worker -> holds(worker, wanted))
+            held[0] = parts.stream()
+                    .filter(part -> part.holds(wanted))
+                    .map(part -> part.worker)
                     .findFirst()
                     .orElse(null);
             return held[0] != null;
@@ -81,68 +67,81 @@ final class Trap implements AutoCloseable {
     /** A paused worker lets its threads go once it is woken. */
     @Override
     public void close() {
-        machines.values().forEach(machine -> Thread.ofPlatform().daemon().start(() -> leave(machine)));
+        parts.forEach(part -> Thread.ofPlatform().daemon().start(part::release));
     }
 
-    /** The breakpoints go first, so that no thread reaches one while the debugger leaves. */
-    private static void leave(VirtualMachine machine) {
-        try {
-            EventRequestManager requests = machine.eventRequestManager();
-            requests.deleteEventRequests(requests.classPrepareRequests());
-            requests.deleteAllBreakpoints();
-            machine.dispose();
-        } catch (VMDisconnectedException killed) {
-            // Then there is nothing left to let go.
-        }
-    }
+    private final class InWorker {
+        private final Node worker;
+        private final Debugger debugger;
+        private final EventRequestManager manager;
+        private final List<EventRequest> requests = new CopyOnWriteArrayList<>();
+        private final BlockingDeque<EventSet> suspended = new LinkedBlockingDeque<>();
+        private boolean released;
 
-    private boolean holds(Node worker, Predicate<Node> wanted) {
-        EventSet events;
-        try {
-            events = Objects.requireNonNull(machines.get(worker)).eventQueue().remove(1);
-        } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
+        InWorker(Node worker) {
+            this.worker = worker;
+            debugger = worker.debugger();
+            manager = debugger.machine.eventRequestManager();
         }
-        if (events == null) {
+
+        void set() {
+            debugger.offerEventsTo(this::takes);
+            ClassPrepareRequest loading = manager.createClassPrepareRequest();
+            loading.addClassFilter(place.type);
+            enable(loading);
+            debugger.machine.classesByName(place.type).forEach(this::arm);
+        }
+
+        boolean holds(Predicate<Node> wanted) {
+            assertThat(debugger.isAttached()).as("%s still runs", worker).isTrue();
+            EventSet events;
+            try {
+                events = suspended.poll(1, TimeUnit.MILLISECONDS);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+            if (events == null) {
+                return false;
+            }
+            suspended.addFirst(events);
+            for (com.sun.jdi.event.Event event : events) {
+                if (event instanceof ClassPrepareEvent loaded && requests.contains(event.request())) {
+                    arm(loaded.referenceType());
+                } else if (requests.contains(event.request()) && wanted.test(worker)) {
+                    return true;
+                }
+            }
+            suspended.removeFirst().resume();
             return false;
         }
-        for (com.sun.jdi.event.Event event : events) {
-            if (event instanceof ClassPrepareEvent loaded) {
-                arm(loaded.referenceType());
-            } else if (event instanceof BreakpointEvent && wanted.test(worker)) {
-                return true;
+
+        void release() {
+            synchronized (this) {
+                released = true;
+            }
+            try {
+                manager.deleteEventRequests(requests);
+                suspended.forEach(EventSet::resume);
+            } catch (VMDisconnectedException killed) {
+                // Then there is nothing left to let go.
             }
         }
-        events.resume();
-        return false;
-    }
 
-    private void arm(ReferenceType type) {
-        Method method = type.methodsByName(place.method).getFirst();
-        enable(type.virtualMachine().eventRequestManager().createBreakpointRequest(method.location()));
-    }
+        private synchronized boolean takes(EventSet events) {
+            return !released
+                    && events.stream().anyMatch(event -> requests.contains(event.request()))
+                    && suspended.add(events);
+        }
 
-    private static void enable(EventRequest request) {
-        request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
-        request.enable();
-    }
+        private void arm(ReferenceType type) {
+            Method method = type.methodsByName(place.method).getFirst();
+            enable(manager.createBreakpointRequest(method.location()));
+        }
 
-    private boolean attach(Node worker) {
-        AttachingConnector connector = Bootstrap.virtualMachineManager().attachingConnectors().stream()
-                .filter(each -> each.name().equals("com.sun.jdi.SocketAttach"))
-                .findFirst()
-                .orElseThrow();
-        Map<String, Connector.Argument> arguments = connector.defaultArguments();
-        Address address = worker.debugAddress();
-        Objects.requireNonNull(arguments.get("hostname")).setValue(address.host());
-        Objects.requireNonNull(arguments.get("port")).setValue(Integer.toString(address.port()));
-        try {
-            machines.put(worker, connector.attach(arguments));
-            return true;
-        } catch (IOException notYet) {
-            return false;
-        } catch (IllegalConnectorArgumentsException e) {
-            throw new IllegalStateException(e);
+        private void enable(EventRequest request) {
+            requests.add(request);
+            request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
+            request.enable();
         }
     }
 }

@@ -1,8 +1,5 @@
 package reckon.acceptance.nights;
 
-import tools.jackson.databind.JsonNode;
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.nights.Office.BILLING;
 import static reckon.acceptance.nights.Office.events;
@@ -12,15 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import reckon.acceptance.cluster.RunningCluster;
+import tools.jackson.databind.JsonNode;
 
 /** Input that is not all there yet. */
 @ExtendWith(Office.Opener.class)
@@ -128,10 +128,15 @@ class DeliveryTest {
         String index = " CREATE UNIQUE INDEX $own ON total_$own (n);";
         String count = "CREATE TABLE total_$own AS SELECT count(*) AS n FROM read_csv('orders/*.csv');" + index;
         // The night waits for this run's index, so its file grows before it ends however slow the test is.
-        var ahead = submitUntil("running", "ahead", "CREATE TABLE total_$own AS SELECT count(*) AS n FROM range(1000000000000000) WHERE hash(range) = 0;" + index);
+        var ahead = submitUntil(
+                "running",
+                "ahead",
+                "CREATE TABLE total_$own AS SELECT count(*) AS n FROM range(1000000000000000) WHERE hash(range) = 0;"
+                        + index);
         CompletableFuture<JsonNode> night;
         try {
-            Instant written = Files.getLastModifiedTime(Files.writeString(file, line, StandardOpenOption.APPEND)).toInstant();
+            Instant written = Files.getLastModifiedTime(Files.writeString(file, line, StandardOpenOption.APPEND))
+                    .toInstant();
             night = submitUntil("queued", "first", count);
             assertThat(Instant.now()).as("the end of the wait for a writer").isAfter(written.plusSeconds(3));
             Files.writeString(file, line.repeat(100), StandardOpenOption.APPEND);
@@ -147,7 +152,9 @@ class DeliveryTest {
 
     private CompletableFuture<JsonNode> submitUntil(String state, String name, String sql) {
         var run = CompletableFuture.supplyAsync(() -> office.submit(name, sql), Thread::startVirtualThread);
-        while (office.status(office.key(name)).filter(now -> now.path("state").asString().equals(state)).isEmpty()) {
+        while (office.status(office.key(name))
+                .filter(now -> now.path("state").asString().equals(state))
+                .isEmpty()) {
             assertThat(run).isNotDone();
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
         }
