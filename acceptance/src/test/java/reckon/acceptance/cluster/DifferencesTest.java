@@ -89,6 +89,7 @@ class DifferencesTest {
                 CREATE TABLE bills AS SELECT id, next_number('D', id) AS no, uuid() AS ticket, now() AS made FROM range(1, 4) t(id);
                 CREATE TABLE lines AS SELECT id, printf('D%05d', no) AS document FROM bills;
                 CREATE TABLE last AS SELECT max(no) AS no FROM bills;
+                CREATE TABLE numbers AS SELECT no FROM bills;
                 """;
         cluster.run("drawn", sql).expect(0);
         assertThat(Reckon.call("status", "--cluster", cluster.dir()).out())
@@ -126,6 +127,53 @@ class DifferencesTest {
                 .filteredOn(table -> table.path("added").asInt() == 0)
                 .extracting(table -> table.path("table").asString())
                 .containsExactly("bills");
+    }
+
+    @Test
+    void whetherARowHasANumberIsComparedAndHowMany() {
+        String sql = """
+                CREATE TEMP TABLE s AS SELECT id, id %% 3 AS customer FROM range(1, 10) t(id);
+                CREATE TABLE bills AS SELECT customer, next_number('U', %2$s) AS no FROM range(3) t(customer);
+                CREATE VIEW lines AS SELECT id, s.customer, no FROM s LEFT JOIN bills b ON s.customer = b.customer AND id > %1$d;
+                CREATE TABLE bare AS FROM lines;
+                CREATE TABLE spelt AS SELECT id, 'INV-' || lpad(no::TEXT, 6, '0') AS paper FROM lines;
+                CREATE TABLE asked AS SELECT id, (SELECT no FROM bills b WHERE b.customer = s.customer AND id > %1$d) AS no FROM s;
+                CREATE TABLE united AS SELECT id, no FROM s JOIN bills USING (customer) WHERE id > %1$d
+                  UNION ALL SELECT id, NULL FROM s WHERE id <= %1$d;
+                CREATE TABLE listed AS SELECT customer, list(no) AS nos FROM lines GROUP BY customer;
+                CREATE TABLE named AS SELECT b.customer, concat('INV-', no) AS paper FROM bills b LEFT JOIN s ON s.id = b.customer;
+                """;
+        String covered = """
+                CREATE TABLE filled AS SELECT id, coalesce('INV-' || no, 'UNBILLED') AS paper FROM lines;
+                CREATE TABLE joined AS SELECT id, concat('INV-', no) AS paper FROM lines;
+                CREATE TABLE packed AS SELECT id, {'no': no} AS paper FROM lines;
+                CREATE TABLE strung AS SELECT customer, string_agg(no::TEXT, ',') AS nos FROM lines GROUP BY customer;
+                CREATE TABLE fees AS SELECT customer, 2.50 * len(list(no)) AS fee FROM lines WHERE no > 0 GROUP BY customer;
+                """;
+        JsonNode found = cluster.call(
+                        "diff",
+                        tried(sql.formatted(0, "customer + 1") + covered),
+                        tried(sql.formatted(5, "customer + 1") + covered))
+                .expect(1)
+                .json();
+        assertThat(found.path("tables"))
+                .extracting(table -> table.path("table").asString() + " "
+                        + table.path("added").asInt())
+                .containsExactlyInAnyOrder(
+                        "bills 0",
+                        "named 0",
+                        "bare 5",
+                        "spelt 5",
+                        "asked 5",
+                        "united 5",
+                        "listed 3",
+                        "filled 5",
+                        "joined 5",
+                        "packed 5",
+                        "strung 3",
+                        "fees 3");
+        cluster.call("diff", tried(sql.formatted(5, "customer + 1")), tried(sql.formatted(5, "3 - customer")))
+                .expect(0);
     }
 
     @Test

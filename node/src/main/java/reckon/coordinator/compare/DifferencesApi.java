@@ -32,6 +32,7 @@ import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.TokenRole;
 import reckon.plan.Trials;
+import reckon.plan.night.Drawing;
 import reckon.plan.night.RunAccount;
 import reckon.warehouse.TrialOutput;
 import tools.jackson.databind.node.ObjectNode;
@@ -143,7 +144,10 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
         SortedMap<String, SortedMap<String, String>> plain = new TreeMap<>();
         other.orElseGet(TreeMap::new).forEach((table, formulas) -> {
             SortedMap<String, String> own = new TreeMap<>(formulas);
-            own.values().removeIf(formula -> !formula.equals(RunAccount.PLAIN_DRAW));
+            own.values()
+                    .removeIf(
+                            text -> Drawing.parse(text).filter(Drawing::isPlain).isEmpty());
+            own.replaceAll((_, _) -> new Drawing(Drawing.PLAIN, true).text());
             plain.put(table, own);
         });
         return plain;

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Run;
 import reckon.plan.Comparisons;
 import reckon.plan.Type;
+import reckon.plan.night.Drawing;
 import reckon.sql.Types;
 
 /**
@@ -24,10 +26,14 @@ import reckon.sql.Types;
 record Side(String name, String path, long rows, SequencedMap<String, Field> fields) {
     private static final Pattern CAPITAL = Pattern.compile("[A-Z]");
 
-    /** @param formula by which it follows from drawn values and the rest of its row, if it does */
-    record Field(String name, Type type, @Nullable String formula) {
+    /** @param drawing how it follows from drawn values and the rest of its row, if it does */
+    record Field(String name, Type type, @Nullable Drawing drawing) {
         boolean isDrawnLike(Field other) {
-            return formula != null && formula.equals(other.formula);
+            return drawing != null && other.drawing != null && drawing.digest().equals(other.drawing.digest());
+        }
+
+        boolean mayLackDraws() {
+            return drawing != null && drawing.mayLack();
         }
     }
 
@@ -48,7 +54,10 @@ record Side(String name, String path, long rows, SequencedMap<String, Field> fie
                         new Field(
                                 name,
                                 row.children().get(fields.size()),
-                                drawn.getOrDefault(table, new TreeMap<>()).get(name)));
+                                Optional.ofNullable(drawn.get(table))
+                                        .map(texts -> texts.get(name))
+                                        .flatMap(Drawing::parse)
+                                        .orElse(null)));
             }
             long rows = files.stream().mapToLong(file -> file.written().rows()).sum();
             sides.put(

@@ -53,6 +53,12 @@ record TablePair(Shape shape, String rows) {
             }
             if (old != null && now != null && old.isDrawnLike(now)) {
                 shape.leftOut().add(field.name());
+                if (old.mayLackDraws() || now.mayLackDraws()) {
+                    for (String outline : outlinesOf(field.type())) {
+                        shape.columns().add(outline.formatted(field.name()));
+                        values.add(outline.formatted(Sql.identifier(field.name())));
+                    }
+                }
             } else if (old != null && now != null) {
                 shape.columns().add(field.name());
                 String column = Sql.identifier(field.name());
@@ -61,6 +67,11 @@ record TablePair(Shape shape, String rows) {
         }
         return new TablePair(
                 shape, values.isEmpty() ? "" : select(values, -1, before) + " UNION ALL " + select(values, 1, after));
+    }
+
+    /** What is left of a column without its drawn values: whether a row has any, and how many. */
+    private static List<String> outlinesOf(Type type) {
+        return type.kind() == Type.Kind.LIST ? List.of("len(%s)", "list_count(%s)") : List.of("%s IS NULL");
     }
 
     private static @Nullable String typeOf(@Nullable Field field) {

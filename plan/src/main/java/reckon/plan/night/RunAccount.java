@@ -14,7 +14,7 @@ import reckon.plan.StoredFormat;
  * @param tables the rows of each
  * @param covers the keys of the earlier runs that it read; null in release 0.10.0
  * @param formulas for each table, the columns that follow from next_number, random or uuid and the rest of their row,
- *     each with a digest of how; null before release 0.12.0
+ *     each with the text of its {@link Drawing}; null before release 0.12.0
  */
 public record RunAccount(
         String release,
@@ -26,9 +26,6 @@ public record RunAccount(
         SortedMap<String, Long> tables,
         @Nullable List<String> covers,
         @Nullable SortedMap<String, SortedMap<String, String>> formulas) {
-    /** The formula of a column that has drawn values and nothing else. */
-    public static final String PLAIN_DRAW = "plain";
-
     private static final StoredFormat FORMAT = new StoredFormat(1);
 
     public byte[] encode() {

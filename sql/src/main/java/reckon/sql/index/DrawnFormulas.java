@@ -3,6 +3,7 @@ package reckon.sql.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.plan.night.Drawing;
 import reckon.plan.night.RunAccount;
 
 /**
@@ -44,14 +46,23 @@ public final class DrawnFormulas {
             "last_value",
             "nth_value");
 
-    /** Their further arguments can show in the result. */
-    private static final Set<String> CARRYING =
-            Set.of("list", "array_agg", "string_agg", "listagg", "group_concat", "lag", "lead");
+    /** As those, unless a third argument stands in for a value that is not there. */
+    private static final Set<String> SHIFTING = Set.of("lag", "lead");
 
-    private static final Formula PLAIN = new Formula(RunAccount.PLAIN_DRAW, List.of());
+    private static final Set<String> LISTING = Set.of("list", "array_agg");
+
+    /** Each gives NULL for a scalar that is NULL, so its result still shows whether a row has a drawn value. */
+    private static final Set<String> SPELLING =
+            Set.of("||", "lpad", "rpad", "printf", "format", "upper", "lower", "+", "-", "*");
+
+    private static final Formula PLAIN = new Formula(Drawing.PLAIN, List.of(), false);
 
     /** @param needs the other columns of the row that it reads, which the digest knows by their places here */
-    private record Formula(String digest, List<Column> needs) {}
+    private record Formula(String digest, List<Column> needs, boolean mayLack) {
+        Formula lacking() {
+            return new Formula(digest, needs, true);
+        }
+    }
 
     private final Map<Column, Formula> formulas = new HashMap<>();
 
@@ -75,9 +86,9 @@ public final class DrawnFormulas {
         for (Column column : columns) {
             Formula own = formulas.get(column);
             if (own != null && columns.containsAll(own.needs)) {
-                byName.put(
-                        column.name(),
-                        own.needs.isEmpty() ? own.digest : digestOf(own.digest + Lists.map(own.needs, Column::name)));
+                String digest =
+                        own.needs.isEmpty() ? own.digest : digestOf(own.digest + Lists.map(own.needs, Column::name));
+                byName.put(column.name(), new Drawing(digest, own.mayLack).text());
             }
         }
         return byName;
@@ -90,14 +101,22 @@ public final class DrawnFormulas {
             case Rel.Project project -> assign(project.assignments());
             case Rel.Unnest unnest ->
                 unnest.lists()
-                        .forEach(list -> note(
-                                list.column(),
-                                of(Expr.call("unnest", list.column().type(), list.value()))));
+                        .forEach(list -> note(list.column(), of(list.value()).map(whole -> around("unnest", whole))));
+            case Rel.Join join ->
+                paddedBy(join).forEach(column -> formulas.computeIfPresent(column, (_, own) -> own.lacking()));
             case Rel.Union union -> unite(union);
             case Rel.Aggregate aggregate -> aggregate.calls().forEach(call -> gather(call, aggregate.keys()));
             case Rel.Window window -> window.calls().forEach(call -> gather(call.call(), window.keys()));
             default -> {}
         }
+    }
+
+    private static List<Column> paddedBy(Rel.Join join) {
+        return switch (join.kind()) {
+            case LEFT, SINGLE -> join.right().columns();
+            case FULL -> join.columns();
+            case INNER, SEMI, ANTI, MARK -> List.of();
+        };
     }
 
     private void note(Column column, Optional<Formula> formula) {
@@ -115,10 +134,12 @@ public final class DrawnFormulas {
                     .filter(branch -> !isNull(branch, union.columns().indexOf(column)))
                     .map(branch -> Assignment.pairs(union.columns(), branch.columns()))
                     .map(row -> in(row, row.get(union.columns().indexOf(column)).value()))
-                    .distinct()
                     .toList();
-            if (found.size() == 1) {
-                note(column, found.getFirst());
+            List<Optional<Formula>> lacking = Lists.distinct(Lists.map(found, each -> each.map(Formula::lacking)));
+            if (lacking.size() == 1) {
+                boolean areAllAlike = Collections.frequency(found, found.getFirst())
+                        == union.branches().size();
+                note(column, (areAllAlike ? found : lacking).getFirst());
             }
         }
     }
@@ -135,13 +156,23 @@ public final class DrawnFormulas {
 
     /** The values come from other rows, which have only the keys in common with the result's. */
     private void gather(AggregateCall call, List<Column> keys) {
-        if (PICKING.contains(call.function()) || CARRYING.contains(call.function())) {
-            Expr value = PICKING.contains(call.function())
-                    ? call.arguments().getFirst()
-                    : new Expr.Call(
-                            call.function(), call.arguments(), call.result().type(), false);
-            note(call.result(), of(value).filter(formula -> keys.containsAll(formula.needs)));
+        String function = call.function();
+        boolean picks = PICKING.contains(function)
+                || (SHIFTING.contains(function) && call.arguments().size() < 3);
+        if (!picks && !LISTING.contains(function)) {
+            return;
         }
+        Expr value = call.arguments().getFirst();
+        note(
+                call.result(),
+                of(value)
+                        .filter(formula -> keys.containsAll(formula.needs)
+                                && (picks || value.type().kind() != Type.Kind.LIST))
+                        .map(formula -> picks ? formula.lacking() : around("list", formula)));
+    }
+
+    private static Formula around(String function, Formula inner) {
+        return new Formula(digestOf(function + inner.digest), inner.needs, true);
     }
 
     /** With the row's copies of what it needs. */
@@ -153,18 +184,22 @@ public final class DrawnFormulas {
                             .limit(1))
                     .map(Assignment::column)
                     .toList();
-            return Optional.of(new Formula(formula.digest, copies)).filter(_ -> copies.size() == formula.needs.size());
+            return Optional.of(new Formula(formula.digest, copies, formula.mayLack))
+                    .filter(_ -> copies.size() == formula.needs.size());
         });
     }
 
     private Optional<Formula> of(Expr value) {
-        if (value instanceof Expr.Cast cast && of(cast.input()).equals(Optional.of(PLAIN))) {
-            return Optional.of(PLAIN);
+        if (value instanceof Expr.Cast cast) {
+            Optional<Formula> plain = of(cast.input()).filter(formula -> formula.digest.equals(Drawing.PLAIN));
+            if (plain.isPresent()) {
+                return plain;
+            }
         }
         if (value instanceof Expr.Ref(Column column)) {
             return Optional.ofNullable(formulas.get(column));
         }
-        if (!isDrawn(value) || testsADraw(value)) {
+        if (!isDrawn(value) || testsADraw(value) || hidesALack(value)) {
             return Optional.empty();
         }
         if (value.operands().isEmpty()) {
@@ -172,12 +207,12 @@ public final class DrawnFormulas {
         }
         List<Column> needs = new ArrayList<>();
         Expr nameless = value.substitute(column -> {
-            Formula part = Objects.requireNonNullElse(formulas.get(column), new Formula("", List.of(column)));
+            Formula part = Objects.requireNonNullElse(formulas.get(column), new Formula("", List.of(column), false));
             needs.addAll(Lists.filter(part.needs, need -> !needs.contains(need)));
             return new Expr.Template(
                     List.of(part.digest + Lists.map(part.needs, needs::indexOf)), List.of(), column.type());
         });
-        return Optional.of(new Formula(digestOf(nameless.toString()), needs));
+        return Optional.of(new Formula(digestOf(nameless.toString()), needs, mayLack(value)));
     }
 
     private boolean isDrawn(Expr value) {
@@ -189,6 +224,22 @@ public final class DrawnFormulas {
         return value.type().equals(Type.BOOLEAN)
                 ? isDrawn(value)
                 : value.operands().stream().anyMatch(this::testsADraw);
+    }
+
+    private boolean mayLack(Expr value) {
+        return value.reads().stream().map(formulas::get).anyMatch(formula -> formula != null && formula.mayLack);
+    }
+
+    /** Whether a row that has no drawn value, or fewer than before, could pass for one that has drawn others. */
+    private boolean hidesALack(Expr value) {
+        if (value instanceof Expr.Ref || !mayLack(value)) {
+            return false;
+        }
+        boolean spells =
+                value instanceof Expr.Cast || (value instanceof Expr.Call call && SPELLING.contains(call.function()));
+        return !spells
+                || value.operands().stream()
+                        .anyMatch(part -> !part.type().children().isEmpty() || hidesALack(part));
     }
 
     private static Expr uncast(Expr value) {
