@@ -22,6 +22,7 @@ import reckon.api.ApiJson;
 import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
+import reckon.coordinator.custody.Founding;
 import reckon.input.store.InputRoots;
 import reckon.local.Readiness.Need;
 import reckon.net.Address;
@@ -186,6 +187,9 @@ public final class LocalCluster {
         if (warehouse != null) {
             // A malformed address must not be stored.
             var _ = Warehouse.stagingOf(warehouse);
+            if (storedLayout().isEmpty()) {
+                Founding.requirePlace(warehouse, folder);
+            }
         }
         if (!Files.exists(credentials().folder())) {
             Certificates.create(credentials().folder(), List.of());

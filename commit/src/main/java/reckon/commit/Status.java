@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.LedgerView;
-import reckon.ledger.Run;
 import reckon.ledger.Token;
 
 /**
@@ -67,9 +66,5 @@ public record Status(
 
     public boolean owesRecordOf(Token revoked) {
         return !recordedFailures.contains(revoked.recordId());
-    }
-
-    public boolean owesRecordOf(Run run) {
-        return FailureRecords.isNeededFor(run) && !recordedFailures.contains(run.id());
     }
 }

@@ -3,11 +3,13 @@ package reckon.ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -43,8 +45,10 @@ final class Book implements LedgerView {
             List<RunCheck> checks,
             Measurements measurements,
             List<Token> tokens,
-            List<Change.Remembered> remembered) {
+            List<Change.Remembered> remembered,
+            List<String> unconfirmedFailures) {
         Stored {
+            unconfirmedFailures = Objects.requireNonNullElse(unconfirmedFailures, List.of());
             remembered = Objects.requireNonNullElse(remembered, List.of());
             tokens = Objects.requireNonNullElse(tokens, List.of());
             checks = Objects.requireNonNullElse(checks, List.of());
@@ -75,6 +79,7 @@ final class Book implements LedgerView {
 
     private final SequencedMap<String, TicketRecord> tickets = new LinkedHashMap<>();
     private final SequencedMap<String, Change.Remembered> remembered = new LinkedHashMap<>();
+    private final Set<String> unconfirmedFailures = new LinkedHashSet<>();
     /** Oldest first. */
     private List<Amendment.Batch> amendments = List.of();
 
@@ -142,6 +147,7 @@ final class Book implements LedgerView {
         stored.superseded().forEach(run -> superseded.put(run.id(), run));
         stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
         stored.remembered().forEach(this::store);
+        unconfirmedFailures.addAll(stored.unconfirmedFailures());
     }
 
     Stored stored() {
@@ -171,7 +177,8 @@ final class Book implements LedgerView {
                 allChecks,
                 measurements,
                 tokens(),
-                List.copyOf(remembered.values()));
+                List.copyOf(remembered.values()),
+                unconfirmedFailures());
     }
 
     /** Begins a decision. */
@@ -196,8 +203,29 @@ final class Book implements LedgerView {
 
     /** Records a run in place of its key's earlier one, and drops what its state no longer needs. */
     Run put(Run run) {
+
         make(new Change.Recorded(run));
         return run;
+    }
+
+    /** The failure is unconfirmed at first, if the warehouse must have a record of it. */
+    Run fail(Run run, Run.Result result) {
+        Run failed = put(run.in(Run.State.FAILED, result));
+        if (failed.needsRecordOfFailure()) {
+            make(new Change.Doubted(run.id(), true));
+        }
+        return failed;
+    }
+
+    void confirmFailure(String runId) {
+        if (unconfirmedFailures.contains(runId)) {
+            make(new Change.Doubted(runId, false));
+        }
+    }
+
+    @Override
+    public List<String> unconfirmedFailures() {
+        return List.copyOf(unconfirmedFailures);
     }
 
     void drop(Run trial) {
@@ -242,7 +270,7 @@ final class Book implements LedgerView {
         if (!run.isTrial()) {
             note(new Refusal(run.key(), run.admittedAtMillis(), result.error()));
         }
-        return put(run.in(Run.State.FAILED, result));
+        return fail(run, result);
     }
 
     void note(Refusal refusal) {
@@ -309,6 +337,8 @@ final class Book implements LedgerView {
             }
             case Change.Ticketed(TicketRecord ticket) -> keepLatest(tickets, ticket.ticket(), ticket, TICKETS_KEPT);
             case Change.Remembered text -> keepLatest(remembered, text.ticket(), text, TICKETS_KEPT);
+            case Change.Doubted doubted when doubted.inDoubt() -> unconfirmedFailures.add(doubted.runId());
+            case Change.Doubted doubted -> unconfirmedFailures.remove(doubted.runId());
             case Change.Advanced advanced -> series.merge(advanced.series(), advanced.last(), Math::max);
         }
     }

@@ -48,6 +48,9 @@ sealed interface Change {
 
     record Remembered(String ticket, String text) implements Change {}
 
+    /** Whether a failed run could still come back with an older disk, since nothing but the ledger knows of its end. */
+    record Doubted(String runId, boolean inDoubt) implements Change {}
+
     /** A series never moves back. */
     record Advanced(String series, long last) implements Change {}
 

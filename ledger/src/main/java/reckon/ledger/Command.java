@@ -196,6 +196,9 @@ public sealed interface Command {
     /** Keeps what a request has chosen or was answered, for its repeats. The first text of a ticket stands. */
     record Remember(String ticket, String text) implements Command {}
 
+    /** Notes that a run's failure would outlast the ledger, and so may be told. */
+    record ConfirmFailure(String runId) implements Command {}
+
     /**
      * Notes that a committed run is visible, and moves its series on. Answered by {@link Reply.Changed}.
      *

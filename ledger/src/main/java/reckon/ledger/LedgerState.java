@@ -76,6 +76,7 @@ public final class LedgerState {
             case Command.Cancel cancel -> new Cancellations(book, tickets, admissions, steps).cancel(cancel);
             case Command.Announce announce -> tickets.announce(announce.submission());
             case Command.Remember remember -> remember(remember);
+            case Command.ConfirmFailure confirm -> confirmFailure(confirm.runId());
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
             case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark(), mark.keepsNumbers());
             case Command.Await await -> await(await.publication());
@@ -113,6 +114,11 @@ public final class LedgerState {
 
     private Reply remember(Command.Remember remember) {
         book.remember(remember.ticket(), remember.text());
+        return new Reply.Done();
+    }
+
+    private Reply confirmFailure(String runId) {
+        book.confirmFailure(runId);
         return new Reply.Done();
     }
 

@@ -60,6 +60,9 @@ public interface LedgerView {
     /** The failed ones that {@link #runEver} finds. */
     List<Run> failed();
 
+    /** The ids of the failed runs that wait for {@link Command.ConfirmFailure}, oldest first. */
+    List<String> unconfirmedFailures();
+
     /** In any state, oldest first. */
     List<Run> trials();
 

@@ -181,6 +181,11 @@ public record Run(
         return terms.isTrial();
     }
 
+    /** A submission that was turned away has no digest, and no log has it open. A trial that goes on does no harm. */
+    public boolean needsRecordOfFailure() {
+        return state == State.FAILED && !digest.isEmpty() && !isTrial();
+    }
+
     /** Every later run waits behind a committed one that is being made again. */
     public Priority priorityForSlots() {
         return state == State.COMMITTED ? Priority.HIGH : terms.rank();

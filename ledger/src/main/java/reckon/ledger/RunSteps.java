@@ -68,7 +68,7 @@ final class RunSteps {
         if (!run.state().isUndecided()) {
             return new Reply.Changed(run);
         }
-        return new Reply.Changed(book.put(run.in(State.FAILED, Run.Result.failure(error, summary))));
+        return new Reply.Changed(book.fail(run, Run.Result.failure(error, summary)));
     }
 
     private Reply turnAway(Run run, String error, String summary) {

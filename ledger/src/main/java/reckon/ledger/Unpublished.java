@@ -88,8 +88,8 @@ final class Unpublished {
                                     + " with empty folders, and recover those. That loses no published run.")
                             .formatted(run.key()));
         }
-        return new Reply.Changed(book.put(
-                run.in(State.FAILED, Run.Result.failure(error, run.result().summary()))));
+        return new Reply.Changed(
+                book.fail(run, Run.Result.failure(error, run.result().summary())));
     }
 
     private Publication publicationOf(Run run) {

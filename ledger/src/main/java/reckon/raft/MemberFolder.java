@@ -62,6 +62,11 @@ final class MemberFolder {
         write(Label.of(id, true));
     }
 
+    /** Whether {@link #found} has made it, and no member has run in it since. */
+    boolean isNew() throws IOException {
+        return !Files.exists(log()) && hasLabel() && open().founder();
+    }
+
     Label open() throws IOException {
         if (!hasLabel()) {
             write(Label.of(id, false));

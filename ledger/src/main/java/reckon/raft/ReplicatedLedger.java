@@ -72,6 +72,15 @@ public final class ReplicatedLedger implements AutoCloseable {
         }
     }
 
+    /** Whether this is the first start after {@link #init}. */
+    public static boolean isNew(LedgerConfig config) {
+        try {
+            return new MemberFolder(config).isNew();
+        } catch (IOException e) {
+            throw cannotStart(config, e);
+        }
+    }
+
     /** Returns once it listens. {@link #standing} tells when it takes part. */
     public static ReplicatedLedger start(LedgerConfig config, LedgerListener listener) {
         try {

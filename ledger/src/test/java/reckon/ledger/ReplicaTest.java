@@ -115,6 +115,8 @@ class ReplicaTest {
 
             // Format 1 dropped a run's plan at its commit, and today's does once the run is visible.
             stored.submit(new Command.MarkPublished("id-4-1", null));
+            // Earlier releases told every failure at once.
+            today.view().unconfirmedFailures().forEach(id -> today.submit(new Command.ConfirmFailure(id)));
             assertSameContents(stored, today);
         }
     }
@@ -254,8 +256,8 @@ class ReplicaTest {
         byte[] snapshot = logOf(history()).replica.snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {7})).hasMessageContaining("has format 7");
-        assertThatThrownBy(() -> Log.of(List.of(new byte[] {7}))).hasMessageContaining("Log entry 0 has format 7");
+        assertThatThrownBy(() -> new Replica(new byte[] {8})).hasMessageContaining("has format 8");
+        assertThatThrownBy(() -> Log.of(List.of(new byte[] {8}))).hasMessageContaining("Log entry 0 has format 8");
     }
 
     private static Log logOf(List<Command> commands) {

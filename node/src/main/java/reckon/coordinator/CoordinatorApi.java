@@ -206,6 +206,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         }
         Optional<Run> run = awaitEnd(leader, find, request.waitOr(Duration.ZERO));
         leader.publisher().requireUpToDate();
+        // Its client would wait for a run that does nothing more.
+        run.filter(leader.publisher()::withholdsFailureOf).ifPresent(leader.publisher()::requireRecordOf);
         return run.map(leader.views()::status);
     }
 

@@ -19,6 +19,7 @@ import reckon.coordinator.catalog.CatalogApi;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.compare.DifferencesApi;
 import reckon.coordinator.custody.FirstLook;
+import reckon.coordinator.custody.Founding;
 import reckon.coordinator.custody.SecondOpinion;
 import reckon.coordinator.custody.WarehouseWitness;
 import reckon.coordinator.index.IndexApi;
@@ -66,6 +67,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public CoordinatorNode(CoordinatorConfig config, String warehouse) throws IOException {
         Identity identity = config.credentials().identity(Role.COORDINATOR);
+        if (ReplicatedLedger.isNew(config.ledger())) {
+            Founding.requirePlace(warehouse, config.folder());
+        }
+        Founding founding = new Founding(config.credentials(), warehouse);
         FormerTokens.refuse(config.credentials(), config.folder());
         Transport transport = new Transport(
                 Ports.forWorkers(config.address()),
@@ -76,7 +81,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Folders.deleteIfPossible(scratch);
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
-        Majority majority = new Majority(config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()));
+        Majority majority = new Majority(
+                config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()), founding.isFirstUse());
         ClusterPlanning planning =
                 new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records(), majority);
         services = new Services(
@@ -89,7 +95,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 planning,
                 changes);
         started.complete(services);
-        firstLook = new FirstLook(services);
+        firstLook = new FirstLook(services, founding);
         Thread rehearsal = startRehearsal(
                 scratch.resolve("rehearsal"), folder -> Rehearsal.plan(folder, () -> majority.otherLeader() != null));
         transport.start();
@@ -101,8 +107,8 @@ public final class CoordinatorNode implements AutoCloseable {
         new IndexApi(services, leader).routes().forEach(route -> routes.add(answers.once(route)));
         routes.addAll(new DifferencesApi(services, leader).routes());
         routes.addAll(new RepairApi(services, leader).routes());
-        new CatalogApi(config.address(), leader).routes().forEach(route -> routes.add(answers.once(route)));
-        TokenApi tokens = new TokenApi(majority, leader);
+        new CatalogApi(config.address(), answers, leader).routes().forEach(route -> routes.add(answers.once(route)));
+        TokenApi tokens = new TokenApi(majority, config.credentials().token(), leader);
         routes.addAll(tokens.routes());
         routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);
         api = new ApiServer(config.address(), config.credentials(), routes, tokens);

@@ -3,6 +3,7 @@ package reckon.coordinator;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reckon.api.NotLeaderException;
@@ -20,19 +21,29 @@ public final class Majority {
     /** For the leadership to pass through five coordinators whose warehouse fails. */
     private static final Duration LONGEST_ROUND = Duration.ofMinutes(2);
 
+    private static final long SHARED_ROUND_MILLIS = 50;
+
     private final String self;
     private final ReplicatedLedger ledger;
+    private final boolean isFirstOnItsWarehouse;
     private volatile boolean isKnownCurrent;
+    private @Nullable CompletableFuture<Outcome> nextSharedRound;
     private long nextOfferNanos = System.nanoTime();
     private volatile long roundEndsNanos = System.nanoTime();
 
-    Majority(String self, ReplicatedLedger ledger) {
+    Majority(String self, ReplicatedLedger ledger, boolean isFirstOnItsWarehouse) {
+        this.isFirstOnItsWarehouse = isFirstOnItsWarehouse;
         this.self = self;
         this.ledger = ledger;
     }
 
     public ReplicatedLedger ledger() {
         return ledger;
+    }
+
+    /** Whether a ledger without history is new, and takes the place of none that was lost. */
+    public boolean isFounder() {
+        return isFirstOnItsWarehouse && ledger.isFounder();
     }
 
     /** Across terms, so that a trouble which all coordinators share does not keep the leadership spinning. */
@@ -73,6 +84,27 @@ public final class Majority {
         return read(query);
     }
 
+    /** As {@link #readFresh}, but a little later, and with one entry of the log for all who have asked until then. */
+    public <T> T readFreshInCompany(Function<LedgerView, T> query) {
+        var _ = replyOf(sharedRound().join());
+        return read(query);
+    }
+
+    private synchronized CompletableFuture<Outcome> sharedRound() {
+        if (nextSharedRound == null) {
+            nextSharedRound = CompletableFuture.runAsync(
+                            this::closeSharedRound,
+                            CompletableFuture.delayedExecutor(
+                                    SHARED_ROUND_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread))
+                    .thenCompose(_ -> submit(new Command.NoOp()));
+        }
+        return nextSharedRound;
+    }
+
+    private synchronized void closeSharedRound() {
+        nextSharedRound = null;
+    }
+
     /** Fails unless this coordinator has led in that term until now. Blocks. */
     public void requireTerm(long term) {
         apply(new Command.NoOp());
@@ -87,7 +119,11 @@ public final class Majority {
 
     /** Blocks until the command is applied. The reply may be a refusal. */
     public Reply apply(Command command) {
-        return switch (submit(command).join()) {
+        return replyOf(submit(command).join());
+    }
+
+    private Reply replyOf(Outcome outcome) {
+        return switch (outcome) {
             case Outcome.Applied applied -> applied.reply();
             case Outcome.NotSubmitted refused -> throw notLeader(refused.reason());
             case Outcome.Rejected refused -> throw new ReckonException(ReckonException.Kind.DATA, refused.reason());

@@ -58,21 +58,26 @@ record RunViews(
     void requireCommitRecorded(Run run) {
         if (shownState(run, publisher.awaitNumbersOf(run)) != run.state()) {
             throw new NotLeaderException(
-                    "the outcome of run '%s' is unknown, since it waits for %s".formatted(run.key(), awaitedRecord()),
+                    "the outcome of run '%s' is unknown, since it waits for %s"
+                            .formatted(run.key(), awaitedRecord(run)),
                     null);
         }
     }
 
-    private String awaitedRecord() {
-        return "the warehouse to record its commit"
+    private String awaitedRecord(Run run) {
+        return "the warehouse to record its "
+                + (run.state() == Run.State.FAILED ? "end (" + run.result().error() + ")" : "commit")
                 + publisher.problem().map(": "::concat).orElse("");
     }
 
     /**
-     * A commit is told only once the logbook has it. The ledger first notes that it is told, so that a later leader which
+     * A commit or a failure is told only once the warehouse has it. The ledger first notes that it is told, so that a later leader which
      * cannot read the logbook does not take it back.
      */
     private Run.State shownState(Run run, boolean isRecorded) {
+        if (publisher.withholdsFailureOf(run)) {
+            return Run.State.RUNNING;
+        }
         String note = "recorded " + run.id();
         if (run.state() != Run.State.COMMITTED
                 || services.majority().read(view -> view.remembered(note)).isPresent()) {
@@ -104,8 +109,8 @@ record RunViews(
                 run.state().isCommitted() || state == Run.State.TRIED
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
-                state == run.state() ? waitingFor(run, state, progress) : awaitedRecord(),
-                isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run),
+                state == run.state() ? waitingFor(run, state, progress) : awaitedRecord(run),
+                isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run, state),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
                         : trial.map(Terms.Trial::output).orElse(null),
@@ -189,8 +194,8 @@ record RunViews(
                 .formatted(services.warehouse().locationOf(run.key()), run.key());
     }
 
-    private static @Nullable String errorOf(Run run) {
-        return switch (run.state()) {
+    private static @Nullable String errorOf(Run run, Run.State state) {
+        return switch (state) {
             case QUEUED, RUNNING, COMMITTED, PUBLISHED, TRIED -> null;
             case FAILED -> run.result().error();
             case VOID ->

@@ -3,6 +3,7 @@ package reckon.coordinator;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import reckon.plan.TokenRole;
  *
  * @param leadership throws unless this coordinator leads
  */
-record TokenApi(Majority majority, Supplier<Leadership> leadership) implements Membership {
+record TokenApi(Majority majority, String clusterToken, Supplier<Leadership> leadership) implements Membership {
     /** @param sha256 of a secret that the client has drawn, which makes the request safe to repeat */
     private record Creation(@Nullable String role, @Nullable String sha256) {}
 
@@ -50,7 +51,7 @@ record TokenApi(Majority majority, Supplier<Leadership> leadership) implements M
                 Route.postAnew("/v1/tokens/*/revoke", request -> revoke(request.argument())));
     }
 
-    /** A stranger's request costs no entry of the log. */
+    /** A deposed leader may lack a token as well as its revocation. Strangers share their entries, or could fill the log. */
     @Override
     public Optional<Caller> holderOf(String sha256) {
         Function<LedgerView, Optional<Caller>> find = view -> view.tokens().stream()
@@ -58,7 +59,7 @@ record TokenApi(Majority majority, Supplier<Leadership> leadership) implements M
                 .map(token -> new Caller(token.name(), token.role()))
                 .findFirst();
         leadership.get().publisher().requireUpToDate();
-        return majority.read(find).flatMap(_ -> majority.readFresh(find));
+        return majority.read(find).isPresent() ? majority.readFresh(find) : majority.readFreshInCompany(find);
     }
 
     @Override
@@ -84,11 +85,18 @@ record TokenApi(Majority majority, Supplier<Leadership> leadership) implements M
         if (given != null && !given.matches("[0-9a-f]{64}")) {
             throw mistake("`sha256` must be 64 hexadecimal digits in lower case");
         }
-        String secret = Tokens.draw();
         leadership.get().publisher().requireUpToDate();
+        String secret = given == null ? secretFor(request) : "";
         majority.require(new Command.Grant(
                 new Token(name, role, given == null ? Sha256.of(secret) : given, System.currentTimeMillis(), false)));
         return named(name).map(token -> Shown.of(token, given == null ? secret : null));
+    }
+
+    /** The same for each repeat. The ledger holds only a random part of it, and the cluster's token is the other. */
+    private String secretFor(Request request) {
+        List<String> salt = new RecordedAnswers(majority)
+                .chosenOnce("token", request, () -> List.of(UUID.randomUUID().toString()));
+        return Tokens.derive(salt.getFirst(), clusterToken);
     }
 
     private Optional<Shown> revoke(String name) {

@@ -21,14 +21,14 @@ class DeposedLeadersTokensTest {
         try (Keeper keeper = Keeper.founding(folder, folder.resolve("warehouse"))) {
             assertThat(keeper.problem()).isEmpty();
             keeper.majority.require(new Command.Grant(new Token("early", TokenRole.READER, known, 0, false)));
-            tokens = new TokenApi(keeper.majority, () -> new Leadership(keeper.publisher, null, null, null, null));
+            tokens = new TokenApi(
+                    keeper.majority, "unused", () -> new Leadership(keeper.publisher, null, null, null, null));
             assertThat(tokens.holderOf(known)).isPresent();
+            assertThat(tokens.holderOf(newer)).isEmpty();
         }
 
         assertNotJudged(tokens, known);
-        assertThatThrownBy(() -> assertNotJudged(tokens, newer), "expected to fail while this is a known issue")
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("Expecting code to raise a throwable");
+        assertNotJudged(tokens, newer);
     }
 
     private static void assertNotJudged(TokenApi tokens, String sha256) {

@@ -25,7 +25,7 @@ public final class EarlierRelease implements LedgerListener {
             Keeper.await(
                     () -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
                             && listener.term > 0);
-            Majority majority = new Majority(config.id(), ledger);
+            Majority majority = new Majority(config.id(), ledger, true);
             String id = majority.read(view -> view.run(key)).orElseThrow().id();
             Execution last = majority.read(view -> view.execution(id)).orElseThrow();
             byte[] plan = new StoredFormat(2)

@@ -90,7 +90,7 @@ public final class Keeper implements AutoCloseable {
             ledger.recover().join();
         }
         term = led.get(30, TimeUnit.SECONDS);
-        majority = new Majority("alone", ledger);
+        majority = new Majority("alone", ledger, true);
         services = new Services(majority, null, null, shelf.open(), shelf.address(), folder, null, new Changes());
         publisher = new Publisher(services, term);
         missing = publisher.missingRuns();

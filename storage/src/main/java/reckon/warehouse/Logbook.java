@@ -40,7 +40,7 @@ public final class Logbook {
     static final String IDENTITY = "identity.json";
     private static final String PREFIX = "log-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)-([0-9]{10})\\.json");
-    private static final StoredFormat FORMAT = new StoredFormat(4, 1);
+    private static final StoredFormat FORMAT = new StoredFormat(5, 1);
     private static final SealedJson<Entry> FORM = new SealedJson<>(FORMAT, 4, "entry", Entry.class);
     private static final int LISTED_WHOLE = 128;
 

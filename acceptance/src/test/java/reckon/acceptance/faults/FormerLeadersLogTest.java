@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
@@ -15,8 +16,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
+import reckon.client.NoMajorityException;
 import tools.jackson.databind.JsonNode;
 
 /** Two copies of one coordinator's folder stand for a leader that is cut off as it commits, and for its successor. */
@@ -26,6 +27,7 @@ class FormerLeadersLogTest {
     private static final String ENDLESS =
             "CREATE TABLE t AS SELECT next_number(max(hash(range))::VARCHAR, 1) AS no FROM range(1000000000000000);";
 
+    private static final String CANCEL = "/v1/runs/night/cancel";
     private static final String UNRECORDED = "the warehouse to record its commit";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -51,14 +53,12 @@ class FormerLeadersLogTest {
 
     /** Every member is there, so the old disk looks like a power loss just after the commit, and nobody is asked. */
     @Test
-    void norIsOneThatItCancelledWhileTheWarehouseTookNoWrites() throws IOException {
+    void aFailureThatTheWarehouseLacksIsToldToNobodyAndItsRunCanStillBePublished() throws IOException {
         try (Outpost cluster = Outpost.on(folder, warehouse())) {
             commitAndCancel(cluster, false);
-            String state = cluster.awaitEnd("night").path("state").asString();
-            assertThat(cluster.bill("next", "INV")).isEqualTo(state.equals("published") ? 5 : 3);
-            ExpectedToFail.because(
-                    "nothing is left that knows of the cancellation",
-                    () -> assertThat(state).isNotEqualTo("published"));
+
+            assertThat(Outpost.firstOf(cluster.awaitEnd("night"), "INV")).isEqualTo(3);
+            assertThat(cluster.bill("next", "INV")).isEqualTo(5);
         }
     }
 
@@ -164,18 +164,34 @@ class FormerLeadersLogTest {
         Files.move(folder.resolve("successor"), disk());
         cluster.coordinator.start();
         cluster.submit("night", "INV");
-        Path blocked = block(takesWrites ? "unused" : "failed-" + night);
-        assertThat(cluster.client()
-                        .post("/v1/runs/night/cancel", Map.of())
-                        .path("state")
-                        .asString())
-                .isEqualTo("failed");
-        cluster.coordinator.kill();
-        Files.delete(blocked);
+        if (takesWrites) {
+            assertThat(cluster.client().post(CANCEL, Map.of()).path("state").asString())
+                    .isEqualTo("failed");
+            cluster.coordinator.kill();
+        } else {
+            cancelWithoutARecord(cluster, night);
+        }
 
         Files.move(disk(), folder.resolve("lost"));
         Files.move(folder.resolve("former"), disk());
         cluster.coordinator.start();
+    }
+
+    private void cancelWithoutARecord(Outpost cluster, String runId) throws IOException {
+        Path staging = folder.resolve("warehouse.staging");
+        FileUtils.copyDirectory(
+                staging.resolve(runId).toFile(), folder.resolve("staged").toFile());
+        cluster.refuseWrites(staging);
+        Client impatient = cluster.client(Duration.ofSeconds(1));
+        assertThat(cluster.tryOnce(CANCEL, Map.of()).path("error").asString()).contains("final only once");
+
+        JsonNode shown = cluster.awaitRun("night", "waiting_for", "the warehouse to record its end (Cancelled)");
+        assertThat(shown.path("state").asString()).isEqualTo("running");
+        assertThat(shown.hasNonNull("error")).isFalse();
+        assertThatThrownBy(() -> impatient.get("/v1/runs/night?id=" + runId)).isInstanceOf(NoMajorityException.class);
+        cluster.coordinator.kill();
+        Files.delete(staging);
+        Files.move(folder.resolve("staged"), Files.createDirectory(staging).resolve(runId));
     }
 
     /** A link to nothing keeps a record out of the warehouse. */

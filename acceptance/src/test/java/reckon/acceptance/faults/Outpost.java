@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import reckon.acceptance.cluster.Reckon;
 import reckon.api.ApiJson;
@@ -51,6 +52,19 @@ final class Outpost implements AutoCloseable {
         this.folder = folder;
         input = Files.createDirectories(folder.resolve("input"));
         credentials = Certificates.create(folder.resolve("credentials"), List.of());
+        initialize();
+        coordinator = start(
+                "c1",
+                wrapper,
+                environment,
+                "coordinator",
+                "--members",
+                "c1=" + address,
+                "--warehouse",
+                warehouse.toString());
+    }
+
+    void initialize() {
         Reckon.call(
                         "coordinator",
                         "init",
@@ -63,15 +77,6 @@ final class Outpost implements AutoCloseable {
                         "--credentials",
                         credentials.folder())
                 .expect(0);
-        coordinator = start(
-                "c1",
-                wrapper,
-                environment,
-                "coordinator",
-                "--members",
-                "c1=" + address,
-                "--warehouse",
-                warehouse.toString());
     }
 
     /** With one worker. */
@@ -107,6 +112,14 @@ final class Outpost implements AutoCloseable {
                 "2",
                 "--memory",
                 "900m");
+    }
+
+    /** Puts a file in the place of a warehouse's staging, where every record is drafted. */
+    void refuseWrites(Path staging) {
+        Wait.until("the staging is a file", () -> {
+            FileUtils.deleteQuietly(staging.toFile());
+            return Uncheck.get(staging.toFile()::createNewFile);
+        });
     }
 
     List<Node> workers() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
-import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,12 +66,9 @@ class RepeatedRequestsTest {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
             String id =
                     cluster.submit("endless", ENDLESS, Map.of()).path("run_id").asString();
-            // Every record is drafted there.
+
             Path staging = folder.resolve("warehouse.staging");
-            Wait.until("the staging is a file", () -> {
-                FileUtils.deleteQuietly(staging.toFile());
-                return Uncheck.get(staging.toFile()::createNewFile);
-            });
+            cluster.refuseWrites(staging);
 
             assertThatThrownBy(() -> cluster.client(Duration.ofSeconds(5)).post(CANCEL, Map.of()))
                     .isInstanceOf(NoMajorityException.class);
@@ -81,6 +77,46 @@ class RepeatedRequestsTest {
             assertThat(cluster.client().post(CANCEL, Map.of()).path("error").asString())
                     .isEqualTo("Cancelled");
             assertThat(folder.resolve("warehouse/.reckon/failed-" + id)).exists();
+        }
+    }
+
+    @Test
+    void aDropWhoseLeaderDiedBeforeItsAnswerLeavesALaterNamespaceAlone() throws IOException {
+        try (Outpost cluster = new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of())) {
+            cluster.client().post("/v1/namespaces/billing", Map.of("pattern", "old-*"));
+            // After a drop the leader reads the other namespaces, and a pipe holds it there.
+            Path pipe = folder.resolve("warehouse/.reckon/namespaces/other");
+            Shell.run(List.of(), "mkfifo", pipe.toString());
+            CompletableFuture<Void> first = Wait.inBackground(() -> cluster.tryOnce(DROP + "?ticket=one", Map.of()));
+            Wait.until("it is dropped", () -> !Files.exists(pipe.resolveSibling("billing")));
+            cluster.coordinator.kill();
+            assertThatThrownBy(() -> Wait.resultOf(first)).hasCauseInstanceOf(UncheckedIOException.class);
+            Files.delete(pipe);
+            cluster.coordinator.start();
+            cluster.client().post("/v1/namespaces/billing", Map.of("pattern", "new-*"));
+
+            assertThat(cluster.post(DROP, "one", Map.of()).path("dropped").asString())
+                    .isEqualTo("billing");
+
+            assertThat(cluster.client().poll("/v1/namespaces").orElseThrow().toString())
+                    .contains("new-*");
+        }
+    }
+
+    @Test
+    void theRepeatOfATokensCreationGetsTheSameSecret() throws IOException {
+        try (Outpost cluster = new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of())) {
+            Map<String, String> reader = Map.of("role", "reader");
+            JsonNode created = cluster.post("/v1/tokens/auditor", "one", reader);
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+
+            assertThat(cluster.post("/v1/tokens/auditor", "one", reader)).isEqualTo(created);
+            assertThat(cluster.answerTo(created.path("token").asString())).isEqualTo(200);
+            assertThat(cluster.tryOnce("/v1/tokens/auditor?ticket=two", reader)
+                            .path("error")
+                            .asString())
+                    .contains("has or had that name");
         }
     }
 

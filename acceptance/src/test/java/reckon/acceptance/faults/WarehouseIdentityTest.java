@@ -16,13 +16,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.NoMajorityException;
 import reckon.gate.GateMessage;
 import reckon.gate.WorkerGate;
@@ -187,16 +188,56 @@ class WarehouseIdentityTest {
 
     @Test
     void coordinatorsThatAreSetUpAfreshOnAnUnmountedWarehouseDoNotStartAtOne() throws IOException {
-        Path warehouse = folder.resolve("warehouse");
+        Path mount = folder.resolve("mount");
+        Path warehouse = Files.createDirectories(mount.resolve("warehouse"));
         try (Outpost lost = Outpost.on(folder.resolve("lost"), warehouse)) {
             lost.bill("monday", "INV");
         }
-        Files.move(warehouse, folder.resolve("unmounted"));
+        Files.move(mount, folder.resolve("unmounted"));
+        Files.createDirectory(mount);
+
+        assertThat(Reckon.call("cluster", "start", "--dir", folder.resolve("local"), "--warehouse", warehouse)
+                        .expect(2)
+                        .err())
+                .contains("may not be mounted");
         try (Outpost fresh = Outpost.on(folder.resolve("fresh"), warehouse)) {
-            long first = fresh.bill("tuesday", "INV");
-            ExpectedToFail.because(
-                    "`coordinator init` founds a new cluster, and nothing shows that there was one",
-                    () -> assertThat(first).isNotEqualTo(1));
+            Wait.until(
+                    "the coordinator has refused to start",
+                    () -> Uncheck.get(() -> Files.readString(folder.resolve("fresh/logs/c1.log")))
+                            .contains("may not be mounted"));
+            assertThat(mount).isEmptyDirectory();
+
+            Files.delete(mount);
+            Files.move(folder.resolve("unmounted"), mount);
+            var _ = fresh.coordinator.terminate();
+            fresh.coordinator.start();
+            fresh.client().post("/v1/coordinators/catch-up", Map.of());
+            assertThat(fresh.bill("tuesday", "INV")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void norDoThoseWhoseCredentialsHaveHadAWarehouseInThatEmptyPlace() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost cluster = Outpost.on(folder, warehouse)) {
+            cluster.bill("monday", "INV");
+            Wait.until(
+                    "the use is noted",
+                    () -> LiveFiles.under(folder.resolve("credentials"))
+                            .anyMatch(file -> file.toString().contains("/warehouse-")));
+            cluster.coordinator.kill();
+            FileUtils.deleteDirectory(folder.resolve("nodes/c1").toFile());
+            FileUtils.cleanDirectory(warehouse.toFile());
+
+            cluster.initialize();
+            cluster.coordinator.start();
+            assertThatThrownBy(() -> cluster.submit("tuesday", "INV"))
+                    .hasMessageContainingAll("not mounted", "--accept-loss");
+            assertThat(warehouse.resolve(".reckon/identity.json")).doesNotExist();
+
+            cluster.call("coordinator", "recover", "--accept-loss").expect(0);
+            cluster.call("series", "start", "INV", 2).expect(0);
+            assertThat(cluster.bill("tuesday", "INV")).isEqualTo(3);
         }
     }
 

@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -42,6 +43,15 @@ public final class Namespaces {
                     "The namespace %s exists, with the pattern '%s'. Drop it first, or use another name."
                             .formatted(name, other.pattern()));
         });
+    }
+
+    /** What tells a namespace, even a damaged one, from every other that has had its name. Empty if there is none. */
+    public Optional<String> identityOf(String name) {
+        ledger.requireOwnWarehouse();
+        return Namespace.isName(name)
+                ? definitions.parse(
+                        name, in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString())
+                : Optional.empty();
     }
 
     /** Returns whether it existed. No run is touched. */

@@ -12,6 +12,7 @@ import reckon.api.Https;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.coordinator.Leadership;
+import reckon.coordinator.RecordedAnswers;
 import reckon.iceberg.catalog.NamespaceStatus;
 import reckon.iceberg.catalog.RestCatalog;
 import reckon.net.Address;
@@ -22,7 +23,7 @@ import reckon.plan.ReckonException;
  *
  * @param leadership throws unless this coordinator leads
  */
-public record CatalogApi(Address address, Supplier<Leadership> leadership) {
+public record CatalogApi(Address address, RecordedAnswers answers, Supplier<Leadership> leadership) {
     private static final String ROOT = "/iceberg";
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(10);
     private static final int UNAVAILABLE = 503;
@@ -37,7 +38,7 @@ public record CatalogApi(Address address, Supplier<Leadership> leadership) {
         return List.of(
                 Route.slowGet("/v1/namespaces", _ -> Optional.of(new Listing(uri(), host().refresh()))),
                 Route.post("/v1/namespaces/*", this::create),
-                Route.post("/v1/namespaces/*/drop", request -> drop(request.argument())),
+                Route.post("/v1/namespaces/*/drop", this::drop),
                 rest("/v1/config", (catalog, _) -> catalog.config()),
                 rest("/v1/namespaces", (catalog, request) -> catalog.namespacesIn(parentOf(request))),
                 rest("/v1/namespaces/*", (catalog, request) -> catalog.namespace(request.argument())),
@@ -66,10 +67,17 @@ public record CatalogApi(Address address, Supplier<Leadership> leadership) {
                 .map(namespace -> new Created(uri(), namespace));
     }
 
-    private Optional<?> drop(String name) {
-        boolean existed = host().namespaces().drop(name);
+    private Optional<?> drop(Request request) {
+        String name = request.argument();
+        List<String> meant = answers.chosenOnce(
+                "drop",
+                request,
+                () -> host().namespaces().identityOf(name).stream().toList());
+        if (host().namespaces().identityOf(name).filter(meant::contains).isPresent()) {
+            var _ = host().namespaces().drop(name);
+        }
         var _ = host().refresh();
-        return Optional.of(Map.of("dropped", name)).filter(_ -> existed);
+        return Optional.of(Map.of("dropped", name)).filter(_ -> !meant.isEmpty());
     }
 
     private Route rest(String path, BiFunction<RestCatalog, Request, RestCatalog.Answer> handler) {

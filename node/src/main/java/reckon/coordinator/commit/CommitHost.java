@@ -159,7 +159,7 @@ public final class CommitHost implements AutoCloseable {
 
         @Override
         public boolean isFounder() {
-            return majority.ledger().isFounder();
+            return majority.isFounder();
         }
 
         @Override

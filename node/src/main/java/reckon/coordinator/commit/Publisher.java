@@ -138,9 +138,28 @@ public final class Publisher implements AutoCloseable {
         });
     }
 
-    /** A cancellation that only the ledger has could be lost with it, so its client asks again. Blocks for a moment. */
-    public void requireRecordOf(Run cancelled) {
-        requireRecord("run '" + cancelled.key() + "' is stopped", status -> status.owesRecordOf(cancelled));
+    /** A failure that only the ledger has could be lost with it, so its client asks again. Blocks for a moment. */
+    public void requireRecordOf(Run failed) {
+        requireRecord(
+                "run '%s' is stopped (%s)"
+                        .formatted(failed.key(), failed.result().error()),
+                _ -> isUnconfirmed(failed));
+    }
+
+    /** Whether the run has failed, and an older disk could still bring it back. Blocks for a moment. */
+    public boolean withholdsFailureOf(Run run) {
+        if (!isUnconfirmed(run)) {
+            return false;
+        }
+        long waitedNanos = System.nanoTime() - askedAtNanos.computeIfAbsent(run.id(), _ -> System.nanoTime());
+        var _ = changes.await(LONGEST_ENTRY.minusNanos(waitedNanos), () -> !isUnconfirmed(run) || isClosed());
+        return isUnconfirmed(run)
+                && majority.readFresh(LedgerView::unconfirmedFailures).contains(run.id());
+    }
+
+    private boolean isUnconfirmed(Run run) {
+        return run.needsRecordOfFailure()
+                && majority.read(LedgerView::unconfirmedFailures).contains(run.id());
     }
 
     /** Likewise. */

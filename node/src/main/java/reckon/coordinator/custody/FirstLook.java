@@ -23,17 +23,20 @@ public final class FirstLook implements AutoCloseable {
 
     private final ScheduledExecutorService thread = Threads.single("first-look");
 
-    public FirstLook(Services services) {
-        var _ = thread.scheduleWithFixedDelay(() -> look(services), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+    public FirstLook(Services services, Founding founding) {
+        var _ = thread.scheduleWithFixedDelay(
+                () -> look(services, founding), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static void look(Services services) {
+    private static void look(Services services, Founding founding) {
         Majority majority = services.majority();
         try {
-            if (!majority.isKnownCurrent()
-                    && majority.otherLeader() != null
-                    && majority.read(LedgerView::warehouse).isPresent()
-                    && findsLedgerCurrent(services)) {
+            if (majority.read(LedgerView::warehouse).isEmpty()) {
+                return;
+            }
+            founding.noteUse();
+            if (!majority.isKnownCurrent() && majority.otherLeader() != null && findsLedgerCurrent(services)) {
+
                 majority.setKnownCurrent(true);
             }
         } catch (RuntimeException e) {

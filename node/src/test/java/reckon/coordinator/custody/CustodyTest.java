@@ -231,9 +231,10 @@ class CustodyTest {
         try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
             keeper.majority.require(new Command.Cancel("unwanted"));
             Run cancelled = keeper.run("unwanted");
-            assertThat(keeper.publisher.status().owesRecordOf(cancelled)).isTrue();
+            assertThat(keeper.majority.read(LedgerView::unconfirmedFailures)).containsExactly(cancelled.id());
             keeper.publisher.start();
-            Keeper.await(() -> !keeper.publisher.status().owesRecordOf(cancelled));
+            Keeper.await(
+                    () -> keeper.majority.read(LedgerView::unconfirmedFailures).isEmpty());
             assertThat(keeper.custody.audit()).isPresent();
             keeper.publisher.close();
         }
