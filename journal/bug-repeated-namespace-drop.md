@@ -8,6 +8,6 @@
 
 **Fix.** The ledger records the answer, as for series and indexes.
 
-**Left.** If the leader dies between the drop and that record, the repeat still gets 404. It changes nothing.
+**Left.** If the leader dies between the drop and that record, the repeat acted anew. That was [a second bug](bug-repeated-drop-takes-a-later-namespace.md).
 
 **Test.** `RepeatedRequestsTest.aRepeatGetsItsFirstAnswer...`.

@@ -10,6 +10,6 @@
 
 **Cost.** 30 to 40 bytes a column chunk.
 
-**Left.** Files of earlier releases lack them, so only the check of every byte finds such damage there. Nothing can show damage that a file of 0.1.0 had before it got its checksum.
+**Earlier files** lack them, so since 0.13.0 a scan compares those with the checksum of the whole file (`UnseenChangesTest`). That costs a read of all their columns, and of all blocks of old claims. Nothing can show damage that a file of 0.1.0 had before it got its checksum.
 
 **Test.** `DamagedOutputTest.noFlippedBit...`, which now also flips each pair of bits in a byte.

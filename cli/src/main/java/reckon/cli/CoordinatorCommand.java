@@ -158,6 +158,9 @@ final class CoordinatorCommand implements Callable<Integer> {
                                 .map(end -> "%nSeries %s goes on after %d."
                                         .formatted(end.getKey(), end.getValue().asLong()))
                                 .collect(Collectors.joining()));
+        if (acceptLoss) {
+            System.err.println("Only the warehouse keeps namespaces. Create again any that `reckon namespace list` lacks.");
+        }
         return Main.DONE;
     }
 

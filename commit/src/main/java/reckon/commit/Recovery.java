@@ -274,7 +274,10 @@ public final class Recovery {
             throw refusal(Survey.unknownDamage(cause));
         });
         List<Receipt> entered = entries.receipts();
-        view.unknownOf(contents.receipts()).forEach(found -> requireAsEntered(found, entered));
+        for (Receipt found : view.unknownOf(contents.receipts())) {
+            requireAsEntered(found, entered);
+            requireRetiredAsEntered(found, entered);
+        }
         UnrecordedCommits.refuseOvertaken(view, entries, contents);
     }
 
@@ -291,6 +294,20 @@ public final class Recovery {
                     ("the manifest of run '%s' differs from the logbook's entry of the same commit, so one of them is damaged."
                                     + " Restore both from a backup and run %s. To go by the entry, move the run's _run.json away first")
                             .formatted(ofCommit.getFirst().key(), Survey.RECOVER));
+        }
+    }
+
+    /** Such a record may have been made from the ledger, and then has another position and other ends than the entry. */
+    private static void requireRetiredAsEntered(Receipt found, List<Receipt> entered) {
+        List<Receipt> ofRun = Lists.filter(
+                entered,
+                run -> run.runId().equals(found.runId())
+                        || (run.key().equals(found.key()) && run.admittedAtMillis() == found.admittedAtMillis()));
+        if (found.retention() == Retention.RETIRED && !ofRun.isEmpty() && ofRun.stream().noneMatch(found::billsAs)) {
+            throw refusal(
+                    ("the record of the retired run '%s' differs from its entry in the logbook, so one of them is damaged. Restore"
+                                    + " both from a backup and run %s. To go by the entry, move its .reckon/retired-*.json away first, and retire it again")
+                            .formatted(ofRun.getFirst().key(), Survey.RECOVER));
         }
     }
 

@@ -160,6 +160,12 @@ public record Survey(
             return Optional.of("in the logbook of the warehouse %s, %s. Restore that file, or run %s"
                     .formatted(address, logbook.damage().getFirst(), ACCEPT_LOSS));
         }
+        List<Long> holes = logbook.holesSince(known);
+        if (!holes.isEmpty()) {
+            return Optional.of(
+                    "the logbook of the warehouse %s lacks entry %d, so its copy or restore is not complete. Complete it, or run %s"
+                            .formatted(address, holes.getFirst(), ACCEPT_LOSS));
+        }
         if (known == null) {
             return last == null && contents.receipts().isEmpty() ? unlessNew() : Optional.empty();
         }

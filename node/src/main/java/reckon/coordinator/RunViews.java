@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.warehouse.TrialOutput;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -113,7 +114,7 @@ record RunViews(
                 isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run, state),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
-                        : trial.map(Terms.Trial::output).orElse(null),
+                        : trial.map(Terms.Trial::output).map(shown -> TrialOutput.placeOf(shown, services.warehouseAddress(), run.id())).orElse(null),
                 Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
                 run.deadlineMillis() == 0
                         ? null

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.warehouse.Records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -155,8 +156,31 @@ class CustodyOnEachStoreTest {
         }
     }
 
-    @Test
-    void aLookThatTheStoreRefusesCallsNoRunMissing() throws Exception {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aRecoveryWaitsForARestoreThatHasLeftOutAnEntrySoFar(boolean onS3) throws Exception {
+Shelf shelf = shelf(onS3);
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), shelf)) {
+            lost.bill("monday");
+            lost.bill("tuesday");
+        }
+        Records records = shelf.open().records();
+        records.delete(records.names("log-").stream().sorted().toList().get(2));
+
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
+            assertThatThrownBy(() -> rebuilt.recover(false)).hasMessageContainingAll("lacks entry 3", "--accept-loss");
+            assertThat(rebuilt.recover(true)).isEqualTo(2);
+        }
+        try (Keeper later = Keeper.founding(root.resolve("later"), shelf)) {
+            assertThat(later.recover(false)).isEqualTo(2);
+        }
+        records.delete(records.names("log-").stream().sorted().toList().get(1));
+        try (Keeper last = Keeper.founding(root.resolve("last"), shelf)) {
+            assertThatThrownBy(() -> last.recover(false)).hasMessageContaining("lacks entry 2");
+        }
+    }
+
+    @Test void aLookThatTheStoreRefusesCallsNoRunMissing() throws Exception {
         LocalS3 s3 = LocalS3.shared();
         Shelf.Bucket shelf = new Shelf.Bucket();
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);

@@ -59,6 +59,11 @@ public record Receipt(
                 newRetention);
     }
 
+    /** Whether both tell of the same run under the same key, with the same numbers. */
+    public boolean billsAs(Receipt other) {
+        return runId.equals(other.runId) && key.equals(other.key) && drawn.equals(other.drawn);
+    }
+
     /** Whether series that stand at these ends have given out any of its numbers. */
     public boolean isCountedIn(Map<String, Long> ends) {
         return drawn.entrySet().stream().anyMatch(own -> own.getValue().first() <= ends.getOrDefault(own.getKey(), 0L));

@@ -130,7 +130,7 @@ final class SimulatedWarehouse {
                 .sum();
         var mark = new WarehouseMark(ID, epoch + 1, before.length() + 1);
         var series = Logbook.merged(before.series(), take.series());
-        return write(new Logbook.Entry(mark, take.ledgerId(), "", series, null, List.of()), List.of(), term);
+        return write(new Logbook.Entry(mark, take.ledgerId(), "", series, null, List.of(), List.of()), List.of(), term);
     }
 
     private Optional<Logbook.Entry> append(
@@ -142,7 +142,7 @@ final class SimulatedWarehouse {
         var mark = new WarehouseMark(ID, last.mark().epoch(), last.mark().entry() + 1);
         var ends = Logbook.merged(last.series(), series);
         return write(
-                new Logbook.Entry(mark, last.ledgerId(), "", ends, run == null ? null : run.receipt(), amendments),
+                new Logbook.Entry(mark, last.ledgerId(), "", ends, run == null ? null : run.receipt(), amendments, List.of()),
                 run == null ? List.of() : run.files(),
                 term);
     }

@@ -11,6 +11,7 @@ public final class Checksums {
 
     /**
      * Whether the end of a file holds all of its footer, and that names Reckon's writer, which gives every page a checksum.
+     * Its headers must have theirs too, which releases before 0.12.0 did not write.
      */
     public static boolean coverEveryPage(byte[] end) {
         int footerEnd = end.length - Trailer.BYTES;
@@ -18,14 +19,21 @@ public final class Checksums {
         if (length <= 0 || length > footerEnd) {
             return false;
         }
-        Thrift footer = new Thrift(Arrays.copyOfRange(end, footerEnd - length, end.length), length);
+        byte[] bytes = Arrays.copyOfRange(end, footerEnd - length, end.length);
+ Thrift footer = new Thrift(bytes, length);
         for (int id = footer.field(0); id != 0; id = footer.field(id)) {
             if (id == CREATED_BY) {
-                return footer.string().startsWith("Reckon ");
+                return footer.string().startsWith("Reckon ") && coverHeaders(Footer.parse(bytes, 1));
             }
             footer.skip();
         }
         return false;
+    }
+
+    private static boolean coverHeaders(Footer footer) {
+        return footer.groups().stream()
+                .flatMap(group -> group.chunks().stream())
+                .noneMatch(chunk -> chunk.headers().ofPages().isEmpty());
     }
 
     public static void verify(

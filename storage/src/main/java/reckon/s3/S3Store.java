@@ -136,6 +136,11 @@ public final class S3Store {
                         cause instanceof S3Exception refusal && refusal.statusCode() == HttpStatusCode.FORBIDDEN);
     }
 
+    /** Whether the store answered with an error, which says nothing of an object's bytes. */
+    public static boolean isRefusal(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(S3Exception.class::isInstance);
+    }
+
     /** Whether a {@link #read} has failed since the object is not as it was. */
     public static boolean isGone(ReckonException failure) {
         return failure.kind() == ReckonException.Kind.DATA
@@ -372,7 +377,8 @@ public final class S3Store {
                 Uploads.confirmed(client.putObject(request, body).eTag());
                 return true;
             } catch (S3Exception e) {
-                if (e.statusCode() == PRECONDITION_FAILED) {
+                // An object that is gone no longer has its version.
+ if (e.statusCode() == PRECONDITION_FAILED || (request.ifMatch() != null && e.statusCode() == NOT_FOUND && Gateways.isFromTheStore(e))) {
                     return false;
                 }
                 throw e;

@@ -1,5 +1,8 @@
 package reckon.warehouse;
 
+import java.util.stream.LongStream;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +52,7 @@ public final class Logbook {
      * @param series the last number that anyone may have seen, which leaves out those of a run that is not visible yet
      * @param run one that is to be published, or that is void; null for a takeover, series that have moved, or amendments
      * @param amendments to the unique indexes
+     * @param holes of a takeover, the numbers of the earlier entries that it has given up
      */
     public record Entry(
             WarehouseMark mark,
@@ -56,9 +60,10 @@ public final class Logbook {
             String nonce,
             SortedMap<String, Long> series,
             @Nullable Receipt run,
-            List<Amendment.Batch> amendments) {
+            List<Amendment.Batch> amendments, List<Long> holes) {
         public Entry {
             amendments = Objects.requireNonNullElse(amendments, List.of());
+            holes = Objects.requireNonNullElse(holes, List.of());
         }
     }
 
@@ -76,6 +81,27 @@ public final class Logbook {
             SortedMap<String, Long> all = new TreeMap<>();
             entries.forEach(entry -> entry.series().forEach((name, end) -> all.merge(name, end, Math::max)));
             return all;
+        }
+
+        /**
+         * The numbers of the entries that are missing before the last, unless a recovery has gone on without them.
+         *
+         * @param known as it was given to {@link #read}
+         */
+        public List<Long> holesSince(@Nullable WarehouseMark known) {
+            if (last == null) {
+                return List.of();
+            }
+            String id = last.mark().warehouseId();
+            Set<Long> explained = new HashSet<>();
+            for (Entry entry : entries) {
+                if (entry.mark().warehouseId().equals(id)) {
+                    explained.add(entry.mark().entry());
+                    explained.addAll(entry.holes());
+                }
+            }
+            return LongStream.range(known != null && known.warehouseId().equals(id) ? known.entry() : 1, last.mark().entry())
+                    .filter(number -> !explained.contains(number)).boxed().toList();
         }
 
         public List<Amendment.Batch> amendments() {
@@ -175,7 +201,7 @@ public final class Logbook {
 
     /** A recovery goes on without a damaged entry, and must not do so with one that the store has only refused. */
     private static boolean isDamage(ReckonException failure) {
-        return failure.kind() == ReckonException.Kind.DATA && !S3Store.isForbidden(failure);
+        return failure.kind() == ReckonException.Kind.DATA && !S3Store.isRefusal(failure);
     }
 
     public boolean has(WarehouseMark mark) {
@@ -239,7 +265,7 @@ public final class Logbook {
         return has(mark)
                 ? Optional.empty()
                 : write(
-                        new Entry(mark, ledgerId, Names.unique(), merged(before.series(), series), null, List.of()),
+                        new Entry(mark, ledgerId, Names.unique(), merged(before.series(), series), null, List.of(), before.holesSince(null)),
                         List.of());
     }
 
@@ -266,8 +292,7 @@ public final class Logbook {
                 last.ledgerId(),
                 Names.unique(),
                 merged(last.series(), series),
-                run == null ? null : run.receipt(),
-                amendments);
+                run == null ? null : run.receipt(), amendments, List.of());
         return endsAt(last) ? write(entry, run == null ? List.of() : run.files()) : Optional.empty();
     }
 

@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -61,14 +62,20 @@ record Manifest(Receipt receipt, List<OutputFile> files) {
         Manifest manifest = new Manifest(receipt, stored.files());
         if (!stored.isSealed()) {
             manifest.checkTables(location);
+ manifest.checkNumbers(location);
         }
         return manifest;
     }
 
     /** The receipt has the ledger's list of the tables, and even an empty table has a file. */
     private void checkTables(String location) {
-        if (files.stream().map(OutputFile::table).anyMatch(Objects::isNull)) {
-            throw SealedJson.damaged(location, "one of its files has no table");
+        if (files.stream().anyMatch(file -> file.table() == null || file.location() == null)) {
+            throw SealedJson.damaged(location, "one of its files has no table or no place");
+        }
+        for (OutputFile file : files) {
+            if (!file.location().matches("(.*/)?" + Pattern.quote(Names.ofTable(file.table())) + "/[^/]+")) {
+                throw SealedJson.damaged(location, file.location() + " is no file of its table " + file.table());
+            }
         }
         Set<String> listed = new TreeSet<>(receipt.profile().ownTables());
         Set<String> written = new TreeSet<>(Lists.map(files, OutputFile::table));
@@ -77,6 +84,15 @@ record Manifest(Receipt receipt, List<OutputFile> files) {
             throw SealedJson.damaged(
                     location, "its run has the tables %s, but its files are of %s".formatted(listed, written));
         }
+    }
+
+    /** A receipt has the last number of each series twice. */
+    private void checkNumbers(String location) {
+        receipt.drawn().forEach((series, numbers) -> {
+            if (numbers.last() != receipt.seriesEnds().getOrDefault(series, -1L)) {
+                throw SealedJson.damaged(location, "it has two different ends of series '" + series + "'");
+            }
+        });
     }
 
     /** A run may have been moved or copied to another key's place, and some file systems ignore case. */

@@ -38,8 +38,13 @@ public sealed interface TrialOutput {
 
     static TrialOutput of(String warehouse, String runId) {
         return S3Address.matches(warehouse)
-                ? new InBucket(S3Store.shared(), S3Layout.of(warehouse).data(runId))
+                ? new InBucket(S3Store.shared(), S3Layout.of(warehouse), runId)
                 : new InFolder(new FolderLayout(Path.of(warehouse)), runId);
+    }
+
+    /** Where the tables are now that {@link #show} has put in that place. It blocks only if the warehouse is elsewhere. */
+    static String placeOf(String shown, String warehouse, String runId) {
+        return shown.startsWith(warehouse + ".staging/") ? shown : of(warehouse, runId).location();
     }
 
     /** Shows all of the tables at once, unless an earlier call has. Returns their location. */
@@ -47,7 +52,9 @@ public sealed interface TrialOutput {
 
     Optional<Found> find();
 
-    /** A later execution replaces it. */
+ String location();
+
+ /** A later execution replaces it. */
     void keep(String record, byte[] bytes);
 
     Optional<byte[]> read(String record);
@@ -64,7 +71,22 @@ public sealed interface TrialOutput {
         return Json.TEXT.readValue(manifest, Listing.class).files();
     }
 
-    record InBucket(S3Store store, S3Address folder) implements TrialOutput {
+    final class InBucket implements TrialOutput {
+        private final S3Store store;
+        private final S3Layout layout;
+        private final S3Address folder;
+
+        InBucket(S3Store store, S3Layout layout, String runId) {
+            this.store = store;
+            this.layout = layout;
+            folder = layout.data(runId);
+        }
+
+        @Override
+        public String location() {
+            return folder.resolve(MANIFEST).toString();
+        }
+
         @Override
         public void keep(String record, byte[] bytes) {
             store.put(folder.resolve(record), bytes);
@@ -87,7 +109,7 @@ public sealed interface TrialOutput {
             S3Address manifest = folder.resolve(MANIFEST);
             return new LockedObjects(store)
                     .parse(manifest, TrialOutput::filesIn)
-                    .map(files -> new Found(manifest.toString(), files));
+                    .map(files -> new Found(manifest.toString(), layout.here(files)));
         }
     }
 
@@ -178,6 +200,15 @@ public sealed interface TrialOutput {
                 return Optional.empty();
             } catch (IOException e) {
                 throw ReckonException.of("read the record of trial " + runId, e);
+            }
+        }
+
+        @Override
+        public String location() {
+            try {
+                return folder().toString();
+            } catch (IOException e) {
+                throw ReckonException.of("find the tables of trial " + runId, e);
             }
         }
 

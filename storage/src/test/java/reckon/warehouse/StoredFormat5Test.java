@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import reckon.plan.night.RunAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -38,5 +39,25 @@ class StoredFormat5Test {
                 .parse(lake.profile().night().input(), in -> InputRecord.decode(in.readAllBytes()))
                 .orElseThrow();
         assertThat(input.tables().values()).singleElement().asString().contains("v1.metadata.json");
+    }
+
+    @Test
+    void readsTheRunsAndTheFormulasOfRelease0120() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.12.0/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.contents().damaged()).isEmpty();
+        assertThat(warehouse.receipts()).hasSize(8);
+        Logbook.Reading logbook = new Logbook(warehouse).read(null);
+        assertThat(logbook.holesSince(null)).isEmpty();
+        assertThat(logbook.series()).isEqualTo(Map.of("EARLY", 41L, "INV", 18L, "LATE", 41L));
+        assertThat(logbook.amendments()).flatExtracting(Amendment.Batch::amendments).hasSize(4);
+
+        Receipt night = warehouse.find("night-late-fix").orElseThrow().receipt();
+        assertThat(warehouse.shows(night)).isTrue();
+        RunAccount account = warehouse.records()
+                .parse(night.profile().night().account(), in -> RunAccount.decode(in.readAllBytes()))
+                .orElseThrow();
+        assertThat(account.release()).isEqualTo("0.12.0");
+        assertThat(account.formulas().get("invoices")).containsKey("no");
     }
 }

@@ -1,5 +1,7 @@
 package reckon.acceptance.faults;
 
+import tools.jackson.databind.JsonNode;
+import reckon.acceptance.known.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +51,30 @@ class LostStagingTest {
             assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
             assertThat(bills()).containsExactly("1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
         }
+    }
+
+    @Test
+    void aRunThatWaitsForAnOperatorHoldsUpNoUnrelatedOne() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            holdAfterCommit(cluster);
+            Files.delete(cluster.input.resolve("monday.csv"));
+            loseStaging();
+            cluster.submit("report", "CREATE TABLE report AS SELECT 1 AS n", Map.of());
+
+            String state = reportIn(cluster.awaitStatus("the report has done its work", status -> hasWorked(reportIn(status)))).path("state").asString();
+
+            ExpectedToFail.because("runs become visible in the order of their commits", () -> assertThat(state).isEqualTo("published"));
+        }
+    }
+
+    private static JsonNode reportIn(JsonNode status) {
+        return status.path("runs").valueStream().filter(run -> run.path("key").asString().equals("report")).findFirst().orElseThrow();
+    }
+
+    private static boolean hasWorked(JsonNode run) {
+        String state = run.path("state").asString();
+        return state.equals("published")
+                || (state.equals("committed") && run.path("waiting_for").asString("").contains("reckon void monday"));
     }
 
     @Test

@@ -92,6 +92,15 @@ public final class RunChecks {
         }
     }
 
+    /** The versions of the files that the run's manifest names, which takes no read of them. None if it cannot be read. */
+    List<Optional<FileVersion>> versionsOf(Run run) {
+        try {
+            return warehouse.find(run.key()).map(warehouse::versionsOf).orElse(List.of());
+        } catch (ReckonException unreadable) {
+            return List.of();
+        }
+    }
+
     public boolean areWhole(String key, Claims claims) {
         return damageOf(key, claims, () -> {}).isEmpty();
     }

@@ -1,5 +1,7 @@
 package reckon.coordinator.checks;
 
+import reckon.warehouse.FileVersion;
+import reckon.plan.Lists;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,7 +41,8 @@ public final class Scrubber {
     /** How long the checks wait for an idle cluster. A night is over sooner. */
     private static final Duration PATIENCE = Duration.parse(System.getProperty("reckon.checkPatience", "PT5M"));
 
-    private static final int RESTS_A_WAVE = 9;
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(3);
+ private static final int RESTS_A_WAVE = 9;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
     private final Services services;
@@ -48,6 +51,10 @@ public final class Scrubber {
     private final BooleanSupplier isAdmitting;
     private final BooleanSupplier hasWorkers;
     private final Map<String, Long> failedAtMillis = new HashMap<>();
+    /** By id, how the files of the damaged runs looked before their last check. */
+    private final Map<String, List<Optional<FileVersion>>> damaged = new HashMap<>();
+
+    private long nextLookNanos = System.nanoTime();
     private long busyNanos = System.nanoTime();
     private long quietNanos = busyNanos;
     private long withoutRunsNanos = busyNanos;
@@ -72,12 +79,31 @@ public final class Scrubber {
             while (!publisher.isClosed()) {
                 try {
                     awaitTurn();
-                    services.majority().read(this::mostDue).ifPresentOrElse(this::check, this::pause);
+                    restored().or(() -> services.majority().read(this::mostDue)).ifPresentOrElse(this::check, this::pause);
                 } catch (NotLeaderException e) {
                     var _ = services.changes().await(LOOK_AGAIN, publisher::isClosed);
                 }
             }
         });
+    }
+
+    /** A damaged run whose files or manifest may have been restored. */
+    private Optional<Run> restored() {
+        long startNanos = System.nanoTime();
+        if (startNanos - nextLookNanos < 0) {
+            return Optional.empty();
+        }
+        List<Run> runs = services.majority()
+                .read(view -> Lists.filter(view.published().all(), run -> RunChecks.knownDamageOf(run, view).isPresent()));
+        damaged.keySet().retainAll(Lists.map(runs, Run::id));
+        for (Run run : runs) {
+            List<Optional<FileVersion>> versions = checks.versionsOf(run);
+            if (!versions.equals(damaged.put(run.id(), versions))) {
+                return Optional.of(run);
+            }
+        }
+        nextLookNanos = startNanos + Math.max(BETWEEN_LOOKS.toNanos(), RESTS_A_WAVE * (System.nanoTime() - startNanos));
+        return Optional.empty();
     }
 
     private void check(Run run) {

@@ -10,7 +10,7 @@ import reckon.ledger.LedgerView;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Logbook;
 
-/** The other ledgers that have had this warehouse, and so can publish nothing more. Its methods block. */
+/** The other ledgers, and the lost histories of this one, that have had this warehouse. Its methods block. */
 final class FencedLedgers {
     private final Services services;
     private final Publisher publisher;
@@ -25,13 +25,13 @@ final class FencedLedgers {
     /** @param runId of files that were listed before this call, and so not those of a ledger that takes over after it */
     synchronized boolean haveLeft(String runId) {
         String ledgerId = runId.substring(0, Math.max(0, runId.indexOf('-')));
-        List<String> own = services.majority().read(LedgerView::ledgerIds);
+        
         long now = services.majority()
                 .read(LedgerView::warehouse)
                 .map(WarehouseMark::epoch)
                 .orElse(0L);
         if (now <= 1
-                || own.contains(ledgerId)
+                || services.majority().read(LedgerView::ledgerId).equals(ledgerId)
                 || services.majority().read(view -> view.runById(runId)).isPresent()) {
             return false;
         }

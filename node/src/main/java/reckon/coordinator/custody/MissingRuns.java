@@ -1,5 +1,8 @@
 package reckon.coordinator.custody;
 
+import reckon.plan.Lists;
+import java.util.Map;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
@@ -15,7 +18,9 @@ import reckon.warehouse.Warehouse;
 
 /** The runs that the ledger has published and the warehouse does not have. Safe for any thread. */
 public final class MissingRuns {
-    private volatile List<String> keys = List.of();
+    private static final int LOOKS_AT_ONCE = 32;
+
+ private volatile List<String> keys = List.of();
 
     /** By id, those whose manifest names a file that is not there. */
     private final Set<String> incomplete = ConcurrentHashMap.newKeySet();
@@ -34,7 +39,7 @@ public final class MissingRuns {
     /** A look that is refused shows nothing. A manifest whose list is damaged names no file for certain. */
     private static boolean lacksAFile(Run run, Warehouse warehouse) {
         try {
-            return !warehouse.shows(run.receipt("", 0, Collections.emptySortedMap()));
+            return !warehouse.shows(receiptOf(run));
         } catch (ReckonException e) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
@@ -50,14 +55,38 @@ public final class MissingRuns {
      */
     public List<String> compare(List<Run> runs, Contents contents, Warehouse warehouse) {
         lookForFiles(runs.stream().filter(run -> incomplete.contains(run.id())).toList(), warehouse);
-        Set<String> present = contents.receipts().stream().map(Receipt::runId).collect(toSet());
+        Map<String, List<Receipt>> present = contents.receipts().stream().collect(groupingBy(Receipt::runId));
+ // The manifests of earlier releases have no checksums, so only this shows some of their damage.
         List<String> missing = runs.stream()
-                .filter(run -> run.hasTables() && !present.contains(run.id()))
+                .filter(run -> run.hasTables() && present.getOrDefault(run.id(), List.of()).stream().noneMatch(receiptOf(run)::billsAs))
                 .filter(run -> !contents.isRefused(run.key()) || keys.contains(run.key()))
                 .map(Run::key)
                 .toList();
         keys = missing;
         return missing;
+    }
+
+    /** Blocks. It looks only at missing runs, so a restored one need not wait for the next look at a long history. */
+    public void lookAgain(List<Run> runs, Warehouse warehouse) {
+        for (Run run : runs.reversed().stream().filter(this::contains).limit(LOOKS_AT_ONCE).toList()) {
+            if (isBack(run, warehouse)) {
+                incomplete.remove(run.id());
+                keys = Lists.filter(keys, key -> !key.equals(run.key()));
+            }
+        }
+    }
+
+    private static boolean isBack(Run run, Warehouse warehouse) {
+        try {
+            return warehouse.find(run.key()).filter(found -> found.receipt().billsAs(receiptOf(run))).isPresent()
+                    && warehouse.shows(receiptOf(run));
+        } catch (ReckonException unreadable) {
+            return false;
+        }
+    }
+
+    private static Receipt receiptOf(Run run) {
+        return run.receipt("", 0, Collections.emptySortedMap());
     }
 
     /** As of the last comparison. */

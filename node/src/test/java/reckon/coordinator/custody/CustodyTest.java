@@ -222,6 +222,26 @@ class CustodyTest {
     }
 
     @Test
+    void withoutItsRecordAFailureIsFinalOnlyIfNoLeaderCanCommitTheRun() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            keeper.majority.require(new Command.Admit("inherited", "a", false, 1, 2, new byte[1]));
+        }
+        Files.move(warehouse, root.resolve("away"));
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            keeper.majority.require(new Command.Admit("timeless", "b", false, 1, 0, new byte[1]));
+            keeper.majority.require(new Command.Admit("late", "c", false, 1, 2, new byte[1]));
+            List.of("inherited", "timeless", "late").forEach(key -> keeper.majority.require(new Command.Cancel(key)));
+            keeper.publisher.wake();
+
+            Keeper.await(() -> !keeper.publisher.withholdsFailureOf(keeper.run("late")));
+            assertThat(keeper.majority.readFresh(LedgerView::unconfirmedFailures))
+                    .containsExactly(keeper.run("inherited").id(), keeper.run("timeless").id());
+            keeper.publisher.close();
+        }
+    }
+
+    @Test
     void runThatWasCancelledDoesNotGoOnInAnOlderLedger() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -264,6 +284,25 @@ class CustodyTest {
                 assertThat(own).exists();
                 assertThat(strangers).exists();
             }
+        }
+    }
+
+    @Test
+    void stagedFilesOfAnOpenRunThatARestoredLedgerHasLostAreRemoved() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+        }
+        copy(root.resolve("ledger"), root.resolve("backup"));
+        Path open;
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            for (int night = 0; night < 5; night++) {
+                keeper.bill("night-" + night);
+            }
+            open = Files.createDirectories(root.resolve("warehouse.staging").resolve(keeper.admit("open")));
+        }
+        try (Keeper restored = Keeper.resuming(root.resolve("backup"), warehouse)) {
+            restored.publisher.recover(new Recovery.Choices(false, List.of(), List.of()));
+            assertThat(open).doesNotExist();
         }
     }
 

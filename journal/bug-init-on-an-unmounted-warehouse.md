@@ -1,0 +1,17 @@
+# New coordinators on an unmounted warehouse started at 1
+
+**Found by** a review of release 0.9.0 (by a model).
+
+**How it showed.** All coordinators were lost and set up again with `init`, before the mount was back. The next night got the first night's numbers.
+
+**Cause.** Any ledger from `init` made the warehouse's folder and founded a warehouse in it.
+
+**Fix.** There are two signs, in `Founding`. A warehouse always lies below its mount point, so an unmounted one is a missing folder. A new
+ledger therefore does not start on a missing folder, unless the parent is itself a mount point or holds the ledger's own folder, where no mount can be missing.
+And each coordinator notes in its credentials that they have had a warehouse at this address. A later ledger with those credentials founds none there without `--accept-loss`, also on S3.
+
+**Weighed.** A flag on `init` breaks every set-up script, which then carries the flag into the next loss. "The parent is empty" fails on a mount point with a stray file.
+
+**Left.** New or read-only credentials with an empty S3 prefix, or with a folder that someone has made, are the same bytes as a first installation. Only `--last-seen` tells them apart.
+
+**Test.** `WarehouseIdentityTest.coordinatorsThatAreSetUpAfresh...` and `.norDoThoseWhoseCredentials...`.
