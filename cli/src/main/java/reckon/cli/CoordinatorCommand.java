@@ -159,7 +159,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                                         .formatted(end.getKey(), end.getValue().asLong()))
                                 .collect(Collectors.joining()));
         if (acceptLoss) {
-            System.err.println("Only the warehouse keeps namespaces. Create again any that `reckon namespace list` lacks.");
+            System.err.println(
+                    "Only the warehouse keeps namespaces. Create again any that `reckon namespace list` lacks.");
         }
         return Main.DONE;
     }

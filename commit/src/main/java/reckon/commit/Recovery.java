@@ -303,7 +303,9 @@ public final class Recovery {
                 entered,
                 run -> run.runId().equals(found.runId())
                         || (run.key().equals(found.key()) && run.admittedAtMillis() == found.admittedAtMillis()));
-        if (found.retention() == Retention.RETIRED && !ofRun.isEmpty() && ofRun.stream().noneMatch(found::billsAs)) {
+        if (found.retention() == Retention.RETIRED
+                && !ofRun.isEmpty()
+                && ofRun.stream().noneMatch(found::billsAs)) {
             throw refusal(
                     ("the record of the retired run '%s' differs from its entry in the logbook, so one of them is damaged. Restore"
                                     + " both from a backup and run %s. To go by the entry, move its .reckon/retired-*.json away first, and retire it again")

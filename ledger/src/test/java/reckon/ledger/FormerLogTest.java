@@ -69,7 +69,9 @@ class FormerLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "format-5", "0.10.0", "0.11.0", "format-6", "0.12.0"})
+    @ValueSource(
+            strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "format-5", "0.10.0", "0.11.0", "format-6", "0.12.0"
+            })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
         assertAsTold(release, fromSnapshot(release, entries), replay(entries));

@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.warehouse.TrialOutput;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +29,7 @@ import reckon.plan.Lists;
 import reckon.plan.Retention;
 import reckon.plan.Trials;
 import reckon.plan.index.IndexUse;
+import reckon.warehouse.TrialOutput;
 
 /** Joins what the ledger, the scheduler and the publisher know of a run. */
 record RunViews(
@@ -114,7 +114,9 @@ record RunViews(
                 isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run, state),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
-                        : trial.map(Terms.Trial::output).map(shown -> TrialOutput.placeOf(shown, services.warehouseAddress(), run.id())).orElse(null),
+                        : trial.map(Terms.Trial::output)
+                                .map(shown -> TrialOutput.placeOf(shown, services.warehouseAddress(), run.id()))
+                                .orElse(null),
                 Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
                 run.deadlineMillis() == 0
                         ? null

@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.warehouse.Records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -31,6 +30,7 @@ import reckon.s3.LocalS3;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
 import reckon.warehouse.Logbook;
+import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
 /** What a ledger makes of the writes that another left half done, or that the store forgot, in a folder and on S3. */
@@ -157,9 +157,9 @@ class CustodyOnEachStoreTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aRecoveryWaitsForARestoreThatHasLeftOutAnEntrySoFar(boolean onS3) throws Exception {
-Shelf shelf = shelf(onS3);
+    @ValueSource(booleans = {false, true})
+    void aRecoveryWaitsForARestoreThatHasLeftOutAnEntrySoFar(boolean onS3) throws Exception {
+        Shelf shelf = shelf(onS3);
         try (Keeper lost = Keeper.founding(root.resolve("lost"), shelf)) {
             lost.bill("monday");
             lost.bill("tuesday");
@@ -180,7 +180,8 @@ Shelf shelf = shelf(onS3);
         }
     }
 
-    @Test void aLookThatTheStoreRefusesCallsNoRunMissing() throws Exception {
+    @Test
+    void aLookThatTheStoreRefusesCallsNoRunMissing() throws Exception {
         LocalS3 s3 = LocalS3.shared();
         Shelf.Bucket shelf = new Shelf.Bucket();
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);

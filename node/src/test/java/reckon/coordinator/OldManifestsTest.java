@@ -1,19 +1,19 @@
 package reckon.coordinator;
 
-import java.util.List;
-import reckon.warehouse.Warehouse;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.warehouse.Warehouse;
 
 /** Earlier releases wrote no checksums, so a recovery has only the logbook to check their manifests by. */
 class OldManifestsTest {
@@ -28,7 +28,7 @@ class OldManifestsTest {
                 "release-0.9.0/warehouse",
                 "release-0.10.0/warehouse",
                 "release-0.11.0/warehouse",
-"release-0.12.0/warehouse"
+                "release-0.12.0/warehouse"
             })
     void aSoundWarehouseIsRecovered(String stored) throws Exception {
         try (Keeper rebuilt = Keeper.founding(root.resolve("ledger"), copyOf(stored))) {
@@ -56,7 +56,8 @@ class OldManifestsTest {
         Path manifest = warehouse.resolve("night/_run.json");
         Files.writeString(manifest, Files.readString(manifest).replaceFirst(sound, flipped));
 
-        assertThatThrownBy(() -> Warehouse.open(warehouse.toString()).find("night")).hasMessageContaining("_run.json is damaged");
+        assertThatThrownBy(() -> Warehouse.open(warehouse.toString()).find("night"))
+                .hasMessageContaining("_run.json is damaged");
     }
 
     @Test
@@ -79,7 +80,11 @@ class OldManifestsTest {
     @Test
     void aRetiredRunsRecordThatDiffersFromItsEntryStopsTheRecoveryUntilItIsMovedAway() throws Exception {
         Path warehouse = copyOf("release-0.9.0/warehouse");
-        String key = Warehouse.open(warehouse.toString()).retiredBeyond(List.of()).receipts().getFirst().key();
+        String key = Warehouse.open(warehouse.toString())
+                .retiredBeyond(List.of())
+                .receipts()
+                .getFirst()
+                .key();
         Path record = warehouse.resolve(".reckon/retired-" + key + ".json");
         Files.writeString(record, Files.readString(record).replaceFirst(key, "other"));
 

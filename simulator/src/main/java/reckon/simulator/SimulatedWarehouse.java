@@ -142,7 +142,8 @@ final class SimulatedWarehouse {
         var mark = new WarehouseMark(ID, last.mark().epoch(), last.mark().entry() + 1);
         var ends = Logbook.merged(last.series(), series);
         return write(
-                new Logbook.Entry(mark, last.ledgerId(), "", ends, run == null ? null : run.receipt(), amendments, List.of()),
+                new Logbook.Entry(
+                        mark, last.ledgerId(), "", ends, run == null ? null : run.receipt(), amendments, List.of()),
                 run == null ? List.of() : run.files(),
                 term);
     }

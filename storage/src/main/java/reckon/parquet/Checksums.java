@@ -20,7 +20,7 @@ public final class Checksums {
             return false;
         }
         byte[] bytes = Arrays.copyOfRange(end, footerEnd - length, end.length);
- Thrift footer = new Thrift(bytes, length);
+        Thrift footer = new Thrift(bytes, length);
         for (int id = footer.field(0); id != 0; id = footer.field(id)) {
             if (id == CREATED_BY) {
                 return footer.string().startsWith("Reckon ") && coverHeaders(Footer.parse(bytes, 1));

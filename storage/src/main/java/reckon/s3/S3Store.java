@@ -378,7 +378,8 @@ public final class S3Store {
                 return true;
             } catch (S3Exception e) {
                 // An object that is gone no longer has its version.
- if (e.statusCode() == PRECONDITION_FAILED || (request.ifMatch() != null && e.statusCode() == NOT_FOUND && Gateways.isFromTheStore(e))) {
+                if (e.statusCode() == PRECONDITION_FAILED
+                        || (request.ifMatch() != null && e.statusCode() == NOT_FOUND && Gateways.isFromTheStore(e))) {
                     return false;
                 }
                 throw e;

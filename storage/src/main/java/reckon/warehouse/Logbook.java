@@ -1,15 +1,14 @@
 package reckon.warehouse;
 
-import java.util.stream.LongStream;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -18,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Json;
@@ -60,7 +60,8 @@ public final class Logbook {
             String nonce,
             SortedMap<String, Long> series,
             @Nullable Receipt run,
-            List<Amendment.Batch> amendments, List<Long> holes) {
+            List<Amendment.Batch> amendments,
+            List<Long> holes) {
         public Entry {
             amendments = Objects.requireNonNullElse(amendments, List.of());
             holes = Objects.requireNonNullElse(holes, List.of());
@@ -100,8 +101,12 @@ public final class Logbook {
                     explained.addAll(entry.holes());
                 }
             }
-            return LongStream.range(known != null && known.warehouseId().equals(id) ? known.entry() : 1, last.mark().entry())
-                    .filter(number -> !explained.contains(number)).boxed().toList();
+            return LongStream.range(
+                            known != null && known.warehouseId().equals(id) ? known.entry() : 1,
+                            last.mark().entry())
+                    .filter(number -> !explained.contains(number))
+                    .boxed()
+                    .toList();
         }
 
         public List<Amendment.Batch> amendments() {
@@ -265,7 +270,14 @@ public final class Logbook {
         return has(mark)
                 ? Optional.empty()
                 : write(
-                        new Entry(mark, ledgerId, Names.unique(), merged(before.series(), series), null, List.of(), before.holesSince(null)),
+                        new Entry(
+                                mark,
+                                ledgerId,
+                                Names.unique(),
+                                merged(before.series(), series),
+                                null,
+                                List.of(),
+                                before.holesSince(null)),
                         List.of());
     }
 
@@ -292,7 +304,9 @@ public final class Logbook {
                 last.ledgerId(),
                 Names.unique(),
                 merged(last.series(), series),
-                run == null ? null : run.receipt(), amendments, List.of());
+                run == null ? null : run.receipt(),
+                amendments,
+                List.of());
         return endsAt(last) ? write(entry, run == null ? List.of() : run.files()) : Optional.empty();
     }
 

@@ -1,12 +1,12 @@
 package reckon.warehouse;
 
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Json;
 import reckon.plan.Lists;
@@ -62,7 +62,7 @@ record Manifest(Receipt receipt, List<OutputFile> files) {
         Manifest manifest = new Manifest(receipt, stored.files());
         if (!stored.isSealed()) {
             manifest.checkTables(location);
- manifest.checkNumbers(location);
+            manifest.checkNumbers(location);
         }
         return manifest;
     }

@@ -44,7 +44,9 @@ public sealed interface TrialOutput {
 
     /** Where the tables are now that {@link #show} has put in that place. It blocks only if the warehouse is elsewhere. */
     static String placeOf(String shown, String warehouse, String runId) {
-        return shown.startsWith(warehouse + ".staging/") ? shown : of(warehouse, runId).location();
+        return shown.startsWith(warehouse + ".staging/")
+                ? shown
+                : of(warehouse, runId).location();
     }
 
     /** Shows all of the tables at once, unless an earlier call has. Returns their location. */
@@ -52,9 +54,9 @@ public sealed interface TrialOutput {
 
     Optional<Found> find();
 
- String location();
+    String location();
 
- /** A later execution replaces it. */
+    /** A later execution replaces it. */
     void keep(String record, byte[] bytes);
 
     Optional<byte[]> read(String record);

@@ -1,17 +1,17 @@
 package reckon.s3;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.nio.charset.StandardCharsets;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,18 +49,23 @@ class S3StoreTest {
     @Test
     void replacingAnObjectThatIsGoneIsNoFailure() throws IOException {
         // As AWS answers.
-        HttpServer aws = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
-            request.getRequestBody().readAllBytes();
-            byte[] error = "<Error><Code>NoSuchKey</Code></Error>".getBytes(StandardCharsets.UTF_8);
-            request.sendResponseHeaders(404, error.length);
-            request.getResponseBody().write(error);
-            request.close();
-        });
+        HttpServer aws =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
+                    request.getRequestBody().readAllBytes();
+                    byte[] error = "<Error><Code>NoSuchKey</Code></Error>".getBytes(StandardCharsets.UTF_8);
+                    request.sendResponseHeaders(404, error.length);
+                    request.getResponseBody().write(error);
+                    request.close();
+                });
         aws.start();
         try {
-            S3Store store = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, URI.create("http://127.0.0.1:" + aws.getAddress().getPort())));
-            assertThatCode(() -> store.replace(bucket.resolve("gone"), "version", new byte[1])).doesNotThrowAnyException();
-            assertThatThrownBy(() -> store.create(bucket.resolve("new"), new byte[1])).matches(S3Store::isRefusal);
+            S3Store store = new S3Store(server.settings(
+                    S3Settings.DEFAULT_TIMEOUT,
+                    URI.create("http://127.0.0.1:" + aws.getAddress().getPort())));
+            assertThatCode(() -> store.replace(bucket.resolve("gone"), "version", new byte[1]))
+                    .doesNotThrowAnyException();
+            assertThatThrownBy(() -> store.create(bucket.resolve("new"), new byte[1]))
+                    .matches(S3Store::isRefusal);
         } finally {
             aws.stop(0);
         }

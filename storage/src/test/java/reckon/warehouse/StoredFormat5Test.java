@@ -1,6 +1,5 @@
 package reckon.warehouse;
 
-import reckon.plan.night.RunAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import reckon.plan.Receipt;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.InputRecord;
+import reckon.plan.night.RunAccount;
 
 /** A real cluster wrote the stored folder, with a logbook of format 4 and records of input of format 2. It must never be changed. */
 class StoredFormat5Test {
@@ -50,11 +50,14 @@ class StoredFormat5Test {
         Logbook.Reading logbook = new Logbook(warehouse).read(null);
         assertThat(logbook.holesSince(null)).isEmpty();
         assertThat(logbook.series()).isEqualTo(Map.of("EARLY", 41L, "INV", 18L, "LATE", 41L));
-        assertThat(logbook.amendments()).flatExtracting(Amendment.Batch::amendments).hasSize(4);
+        assertThat(logbook.amendments())
+                .flatExtracting(Amendment.Batch::amendments)
+                .hasSize(4);
 
         Receipt night = warehouse.find("night-late-fix").orElseThrow().receipt();
         assertThat(warehouse.shows(night)).isTrue();
-        RunAccount account = warehouse.records()
+        RunAccount account = warehouse
+                .records()
                 .parse(night.profile().night().account(), in -> RunAccount.decode(in.readAllBytes()))
                 .orElseThrow();
         assertThat(account.release()).isEqualTo("0.12.0");

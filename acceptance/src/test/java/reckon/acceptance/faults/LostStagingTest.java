@@ -1,7 +1,5 @@
 package reckon.acceptance.faults;
 
-import tools.jackson.databind.JsonNode;
-import reckon.acceptance.known.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** Runs that are committed, and whose files are gone before they become visible. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -61,20 +61,30 @@ class LostStagingTest {
             loseStaging();
             cluster.submit("report", "CREATE TABLE report AS SELECT 1 AS n", Map.of());
 
-            String state = reportIn(cluster.awaitStatus("the report has done its work", status -> hasWorked(reportIn(status)))).path("state").asString();
+            String state = reportIn(
+                            cluster.awaitStatus("the report has done its work", status -> hasWorked(reportIn(status))))
+                    .path("state")
+                    .asString();
 
-            ExpectedToFail.because("runs become visible in the order of their commits", () -> assertThat(state).isEqualTo("published"));
+            ExpectedToFail.because(
+                    "runs become visible in the order of their commits",
+                    () -> assertThat(state).isEqualTo("published"));
         }
     }
 
     private static JsonNode reportIn(JsonNode status) {
-        return status.path("runs").valueStream().filter(run -> run.path("key").asString().equals("report")).findFirst().orElseThrow();
+        return status.path("runs")
+                .valueStream()
+                .filter(run -> run.path("key").asString().equals("report"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static boolean hasWorked(JsonNode run) {
         String state = run.path("state").asString();
         return state.equals("published")
-                || (state.equals("committed") && run.path("waiting_for").asString("").contains("reckon void monday"));
+                || (state.equals("committed")
+                        && run.path("waiting_for").asString("").contains("reckon void monday"));
     }
 
     @Test

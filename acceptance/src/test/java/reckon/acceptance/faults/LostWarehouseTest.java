@@ -25,22 +25,24 @@ class LostWarehouseTest {
     @Test
     void noNumberRepeatsIfTheLedgerIsLostToo() throws IOException {
         try (Outpost lost = Outpost.on(folder, folder.resolve("warehouse"))) {
-billTwoNightsAndLoseTheSecond(lost);
-}
+            billTwoNightsAndLoseTheSecond(lost);
+        }
 
         try (Outpost rebuilt = Outpost.on(folder.resolve("rebuilt"), folder.resolve("warehouse"))) {
             rebuilt.client().post("/v1/coordinators/catch-up", Map.of());
             long first = rebuilt.bill("wednesday", "INV");
 
-            ExpectedToFail.because("only the caller knows of the lost night", () -> assertThat(first).isEqualTo(5));
+            ExpectedToFail.because(
+                    "only the caller knows of the lost night",
+                    () -> assertThat(first).isEqualTo(5));
         }
     }
 
     @Test
     void aStoreThatForgetsWritesCostsNoRunAndLeavesNoGap() throws IOException {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
-billTwoNightsAndLoseTheSecond(cluster);
-cluster.workers().getFirst().start();
+            billTwoNightsAndLoseTheSecond(cluster);
+            cluster.workers().getFirst().start();
             cluster.coordinator.start();
             cluster.client().post("/v1/coordinators/catch-up", Map.of("accept_loss", true));
             cluster.call("index", "forget", "billed_items", "--run", "tuesday").expect(0);
@@ -48,9 +50,12 @@ cluster.workers().getFirst().start();
             long first = cluster.bill("wednesday", "INV");
 
             assertThat(first).isGreaterThan(4);
-            ExpectedToFail.because("the store had the only copy", () -> assertThat(exitCode).isZero());
+            ExpectedToFail.because(
+                    "the store had the only copy", () -> assertThat(exitCode).isZero());
             var numbers = RunningCluster.rows("SELECT no FROM '" + folder + "/warehouse/*/bills/*.parquet' ORDER BY 1");
-            ExpectedToFail.because("numbers that may have been seen cannot return", () -> assertThat(numbers).contains("3"));
+            ExpectedToFail.because(
+                    "numbers that may have been seen cannot return",
+                    () -> assertThat(numbers).contains("3"));
         }
     }
 

@@ -1,6 +1,5 @@
 package reckon.acceptance.faults;
 
-import reckon.client.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.client.Client;
 import reckon.client.NoMajorityException;
 import reckon.gate.GateMessage;
 import reckon.gate.WorkerGate;
@@ -247,16 +247,21 @@ class WarehouseIdentityTest {
         Path manifest = folder.resolve("warehouse/monday/_run.json");
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
             // The regular check waits while a run is open.
-            cluster.submit("endless", "CREATE TABLE t AS SELECT max(hash(range)) AS n FROM range(1000000000000000)", Map.of());
+            cluster.submit(
+                    "endless", "CREATE TABLE t AS SELECT max(hash(range)) AS n FROM range(1000000000000000)", Map.of());
             cluster.bill("monday", "INV");
             Files.move(manifest, folder.resolve("backup"));
             cluster.client().post("/v1/runs/endless/cancel", Map.of());
             cluster.awaitRun("monday", "state", "missing");
-            Wait.until("the regular check has met it", () -> Uncheck.get(() -> Files.readString(folder.resolve("logs/c1.log"))).contains("monday is damaged"));
+            Wait.until(
+                    "the regular check has met it",
+                    () -> Uncheck.get(() -> Files.readString(folder.resolve("logs/c1.log")))
+                            .contains("monday is damaged"));
 
             Files.move(folder.resolve("backup"), manifest);
 
-            assertThat(Outpost.firstOf(cluster.awaitRun("monday", "state", "published"), "INV")).isOne();
+            assertThat(Outpost.firstOf(cluster.awaitRun("monday", "state", "published"), "INV"))
+                    .isOne();
         }
     }
 
@@ -265,13 +270,22 @@ class WarehouseIdentityTest {
         Path before = Files.createDirectories(folder.resolve("before/warehouse"));
         try (Outpost cluster = Outpost.on(folder, before)) {
             Path sql = Files.writeString(folder.resolve("trial.sql"), "CREATE TABLE t AS SELECT 1 AS n");
-            String key = cluster.call("run", sql, "--input", cluster.input, "--dry-run", "--json").expect(0).json().path("key").asString();
+            String key = cluster.call("run", sql, "--input", cluster.input, "--dry-run", "--json")
+                    .expect(0)
+                    .json()
+                    .path("key")
+                    .asString();
             cluster.coordinator.kill();
             Path after = Files.move(folder.resolve("before"), folder.resolve("after"));
-            cluster.coordinator.setOption("--warehouse", after.resolve("warehouse").toString());
+            cluster.coordinator.setOption(
+                    "--warehouse", after.resolve("warehouse").toString());
             cluster.coordinator.start();
 
-            assertThat(Path.of(cluster.client().get(Client.runPath(key)).orElseThrow().path("output").asString()))
+            assertThat(Path.of(cluster.client()
+                            .get(Client.runPath(key))
+                            .orElseThrow()
+                            .path("output")
+                            .asString()))
                     .startsWith(after)
                     .isDirectory();
         }

@@ -1,8 +1,7 @@
 package reckon.acceptance.known;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import reckon.parquet.Checksums;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import reckon.input.catalog.Catalog;
 import reckon.input.catalog.InputFiles;
 import reckon.input.site.LocalSite;
 import reckon.input.store.BucketStore;
+import reckon.parquet.Checksums;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.night.InputRecord;

@@ -1,7 +1,5 @@
 package reckon.coordinator.checks;
 
-import reckon.warehouse.FileVersion;
-import reckon.plan.Lists;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +16,8 @@ import reckon.coordinator.commit.Publisher;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.ledger.RunCheck;
+import reckon.plan.Lists;
+import reckon.warehouse.FileVersion;
 
 /**
  * Has every published run checked once, and again at intervals. An idle cluster reads without a pause, and stops between
@@ -42,7 +42,7 @@ public final class Scrubber {
     private static final Duration PATIENCE = Duration.parse(System.getProperty("reckon.checkPatience", "PT5M"));
 
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(3);
- private static final int RESTS_A_WAVE = 9;
+    private static final int RESTS_A_WAVE = 9;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
     private final Services services;
@@ -79,7 +79,9 @@ public final class Scrubber {
             while (!publisher.isClosed()) {
                 try {
                     awaitTurn();
-                    restored().or(() -> services.majority().read(this::mostDue)).ifPresentOrElse(this::check, this::pause);
+                    restored()
+                            .or(() -> services.majority().read(this::mostDue))
+                            .ifPresentOrElse(this::check, this::pause);
                 } catch (NotLeaderException e) {
                     var _ = services.changes().await(LOOK_AGAIN, publisher::isClosed);
                 }
@@ -94,7 +96,9 @@ public final class Scrubber {
             return Optional.empty();
         }
         List<Run> runs = services.majority()
-                .read(view -> Lists.filter(view.published().all(), run -> RunChecks.knownDamageOf(run, view).isPresent()));
+                .read(view -> Lists.filter(
+                        view.published().all(),
+                        run -> RunChecks.knownDamageOf(run, view).isPresent()));
         damaged.keySet().retainAll(Lists.map(runs, Run::id));
         for (Run run : runs) {
             List<Optional<FileVersion>> versions = checks.versionsOf(run);

@@ -2,7 +2,6 @@ package reckon.coordinator.custody;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import java.util.List;
 import java.util.Set;
 import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
@@ -25,7 +24,7 @@ final class FencedLedgers {
     /** @param runId of files that were listed before this call, and so not those of a ledger that takes over after it */
     synchronized boolean haveLeft(String runId) {
         String ledgerId = runId.substring(0, Math.max(0, runId.indexOf('-')));
-        
+
         long now = services.majority()
                 .read(LedgerView::warehouse)
                 .map(WarehouseMark::epoch)

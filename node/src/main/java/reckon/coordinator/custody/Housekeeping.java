@@ -75,7 +75,9 @@ public final class Housekeeping implements AutoCloseable {
         hasWorked = true;
         nextAuditNanos = ifDue(nextAuditNanos, this::audit);
         if (isLong) {
- publisher.missingRuns().lookAgain(services.majority().read(view -> view.published().all()), services.warehouse());
+            publisher
+                    .missingRuns()
+                    .lookAgain(services.majority().read(view -> view.published().all()), services.warehouse());
             services.warehouse().collectAfter(services.majority().read(Housekeeping::latestRuns), this::fateOf);
             nextCollectionNanos = ifDue(nextCollectionNanos, this::collect);
         } else {

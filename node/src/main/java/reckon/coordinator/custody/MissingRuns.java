@@ -1,16 +1,15 @@
 package reckon.coordinator.custody;
 
-import reckon.plan.Lists;
-import java.util.Map;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Contents;
@@ -20,7 +19,7 @@ import reckon.warehouse.Warehouse;
 public final class MissingRuns {
     private static final int LOOKS_AT_ONCE = 32;
 
- private volatile List<String> keys = List.of();
+    private volatile List<String> keys = List.of();
 
     /** By id, those whose manifest names a file that is not there. */
     private final Set<String> incomplete = ConcurrentHashMap.newKeySet();
@@ -56,9 +55,10 @@ public final class MissingRuns {
     public List<String> compare(List<Run> runs, Contents contents, Warehouse warehouse) {
         lookForFiles(runs.stream().filter(run -> incomplete.contains(run.id())).toList(), warehouse);
         Map<String, List<Receipt>> present = contents.receipts().stream().collect(groupingBy(Receipt::runId));
- // The manifests of earlier releases have no checksums, so only this shows some of their damage.
+        // The manifests of earlier releases have no checksums, so only this shows some of their damage.
         List<String> missing = runs.stream()
-                .filter(run -> run.hasTables() && present.getOrDefault(run.id(), List.of()).stream().noneMatch(receiptOf(run)::billsAs))
+                .filter(run -> run.hasTables()
+                        && present.getOrDefault(run.id(), List.of()).stream().noneMatch(receiptOf(run)::billsAs))
                 .filter(run -> !contents.isRefused(run.key()) || keys.contains(run.key()))
                 .map(Run::key)
                 .toList();
@@ -68,7 +68,10 @@ public final class MissingRuns {
 
     /** Blocks. It looks only at missing runs, so a restored one need not wait for the next look at a long history. */
     public void lookAgain(List<Run> runs, Warehouse warehouse) {
-        for (Run run : runs.reversed().stream().filter(this::contains).limit(LOOKS_AT_ONCE).toList()) {
+        for (Run run : runs.reversed().stream()
+                .filter(this::contains)
+                .limit(LOOKS_AT_ONCE)
+                .toList()) {
             if (isBack(run, warehouse)) {
                 incomplete.remove(run.id());
                 keys = Lists.filter(keys, key -> !key.equals(run.key()));
@@ -78,7 +81,10 @@ public final class MissingRuns {
 
     private static boolean isBack(Run run, Warehouse warehouse) {
         try {
-            return warehouse.find(run.key()).filter(found -> found.receipt().billsAs(receiptOf(run))).isPresent()
+            return warehouse
+                            .find(run.key())
+                            .filter(found -> found.receipt().billsAs(receiptOf(run)))
+                            .isPresent()
                     && warehouse.shows(receiptOf(run));
         } catch (ReckonException unreadable) {
             return false;

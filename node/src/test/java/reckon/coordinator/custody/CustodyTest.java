@@ -236,7 +236,8 @@ class CustodyTest {
 
             Keeper.await(() -> !keeper.publisher.withholdsFailureOf(keeper.run("late")));
             assertThat(keeper.majority.readFresh(LedgerView::unconfirmedFailures))
-                    .containsExactly(keeper.run("inherited").id(), keeper.run("timeless").id());
+                    .containsExactly(
+                            keeper.run("inherited").id(), keeper.run("timeless").id());
             keeper.publisher.close();
         }
     }
