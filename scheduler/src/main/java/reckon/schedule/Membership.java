@@ -106,9 +106,12 @@ final class Membership {
         }
     }
 
-    /** Asks a worker for its inventory, even one that has not found this leader yet. */
+    /** Asks a worker for its inventory, even one that has not found this leader yet. One serves all that ask at once. */
     void invite(String address, long now) {
-        invite(members.computeIfAbsent(address, Member::new), now);
+        Member member = members.computeIfAbsent(address, Member::new);
+        if (member.inSession || member.session == 0 || member.invitedMillis != now) {
+            invite(member, now);
+        }
     }
 
     private void invite(Member member, long now) {

@@ -132,7 +132,7 @@ final class Placement {
             if (task.queuedAt != null && task.inputBytes < Backlog.LIGHT_BYTES) {
                 Member thief = idleFor(task);
                 if (thief != null) {
-                    giveOne(thief);
+                    giveOne(thief, false);
                 }
             }
         }
@@ -158,8 +158,12 @@ final class Placement {
                 .orElse(null);
     }
 
-    /** Gives a worker one task, if it has room and there is one for it. */
-    boolean giveOne(Member member) {
+    /**
+     * Gives a worker one task, if it has room and there is one for it.
+     *
+     * @param staysBusy whether some run has plenty for it, so that a task which waited for a free slot would find none
+     */
+    boolean giveOne(Member member, boolean staysBusy) {
         if (backlog.size() == 0 || !isOpenTo(member)) {
             return false;
         }
@@ -167,8 +171,12 @@ final class Placement {
             return assignIfAllowed(next.of(member), member);
         }
         // One more than its slots saves a round trip, but near a stage's end it would wait while other workers idle.
-        boolean hasPlenty = backlog.sizeAt(member) > member.info.slots() || run.isBarredFrom(member);
-        return !member.hasQueue() && hasPlenty && assignIfAllowed(next.of(member), member);
+        boolean mayQueue = staysBusy || run.isBarredFrom(member);
+        return !member.hasQueue() && mayQueue && assignIfAllowed(next.of(member), member);
+    }
+
+    boolean hasPlentyFor(Member member) {
+        return backlog.sizeAt(member) > member.info.slots() && isOpenTo(member);
     }
 
     private boolean isOpenTo(Member member) {

@@ -60,6 +60,9 @@ public final class Scheduler {
         long askedMillis = Long.MIN_VALUE / 2;
         int asks;
 
+        /** As a worker that holds the run has told it. */
+        @Nullable RunShape shape;
+
         Pending(RunRequest request, @Nullable Legacy legacy, long now) {
             this.legacy = legacy;
             this.request = request;
@@ -305,10 +308,16 @@ public final class Scheduler {
         List<RunDriver> going = going();
         do {
             going.sort(FIRST_SERVED);
-        } while (going.stream().anyMatch(driver -> driver.placement().giveOne(member)));
+        } while (giveOne(member, going));
+    }
+
+    private static boolean giveOne(Member member, List<RunDriver> inTurn) {
+        boolean staysBusy = inTurn.stream().anyMatch(driver -> driver.placement().hasPlentyFor(member));
+        return inTurn.stream().anyMatch(driver -> driver.placement().giveOne(member, staysBusy));
     }
 
     private void beginPending() {
+ takeOverTogether();
         for (Pending run : List.copyOf(pending.values())) {
             String name = run.request.name();
             List<Member> holders = members.all().stream()
@@ -331,6 +340,19 @@ public final class Scheduler {
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {
                 run.askedMillis = now;
                 members.send(holders.get(run.asks++ % holders.size()), new Order.SendShape(name));
+            }
+        }
+    }
+
+    /** A take-over opens new sessions, which drops the answers that are under way, and costs every worker an inventory. */
+    private void takeOverTogether() {
+        List<Pending> asked = pending.values().stream().filter(run -> run.asks > 0).toList();
+        if (asked.stream().allMatch(run -> run.shape != null)
+                || asked.stream().anyMatch(run -> run.shape != null && now - run.askedMillis >= ASK_AGAIN_MILLIS)) {
+            for (Pending run : asked) {
+                if (run.shape != null) {
+                    begin(run.request, run.shape).takeOver();
+                }
             }
         }
     }
@@ -375,7 +397,8 @@ public final class Scheduler {
                 if (driver != null && !driver.run.over) {
                     driver.reported(member, inRun);
                 } else if (waiting != null && report instanceof Report.Shape shape) {
-                    begin(waiting.request, shape.shape()).takeOver();
+                    waiting.shape = shape.shape();
+ takeOverTogether();
                 }
             }
         }
