@@ -83,17 +83,5 @@ class CostlyFaultsTest {
                 () -> assertThat(night.run.failures).isEmpty());
     }
 
-    @Test
-    void aRunWithoutWorkersGivesUpThoughLeadersChange() {
-        var plan = new PlanBuilder();
-        plan.stage(1, 100);
-        Scenario night = new Scenario(ClusterModel.of(1, 1, 1), plan.build(), 1)
-                .at(5, s -> s.faults.kill(s.worker(0), Faults.FOR_GOOD, true))
-                .at(3_000, s -> s.faults.kill(s.leader(), 1));
-        night.simulation.submit(night.plan, true);
-        boolean hasEnded = night.simulation.finish(4_000);
-        assertThat(night.simulation.finish(4_000)).isTrue();
-        ExpectedToFail.because(
-                "each leader starts the hour again", () -> assertThat(hasEnded).isTrue());
-    }
+    
 }

@@ -1,5 +1,6 @@
 package reckon.client;
 
+import java.time.Instant;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
@@ -70,6 +71,10 @@ public final class Client {
         String admission = runPath(String.valueOf(request.key())) + "/admission";
         JsonNode run = post("/v1/runs", request, answer -> {
             if (answer.has("queue_full")) {
+String deadline = request.deadline();
+if (deadline != null && Instant.parse(deadline).isBefore(Instant.now())) {
+throw new ReckonException(ReckonException.Kind.DATA, "The deadline %s has passed, and %s".formatted(deadline, answer.path("error").asString()));
+}
                 onAdmission.accept(JsonNodeFactory.instance
                         .objectNode()
                         .put("state", "queued")

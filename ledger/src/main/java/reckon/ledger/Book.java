@@ -46,8 +46,9 @@ final class Book implements LedgerView {
             Measurements measurements,
             List<Token> tokens,
             List<Change.Remembered> remembered,
-            List<String> unconfirmedFailures) {
-        Stored {
+            List<String> unconfirmedFailures, SortedMap<String, Long> machines) {
+ Stored {
+ machines = Objects.requireNonNullElse(machines, Collections.emptySortedMap());
             unconfirmedFailures = Objects.requireNonNullElse(unconfirmedFailures, List.of());
             remembered = Objects.requireNonNullElse(remembered, List.of());
             tokens = Objects.requireNonNullElse(tokens, List.of());
@@ -89,6 +90,7 @@ final class Book implements LedgerView {
     private final SortedMap<String, Token> tokens = new TreeMap<>();
 
     private Measurements measurements = Measurements.NONE;
+ private SortedMap<String, Long> machines = Collections.emptySortedMap();
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
     private final List<Change> changes = new ArrayList<>();
@@ -141,6 +143,7 @@ final class Book implements LedgerView {
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
         measurements = stored.measurements();
+ machines = stored.machines();
         stored.tokens().forEach(token -> tokens.put(token.name(), token));
         amendments = List.copyOf(stored.amendments());
         stored.checks().forEach(check -> checks.put(check.runId(), check));
@@ -177,8 +180,7 @@ final class Book implements LedgerView {
                 allChecks,
                 measurements,
                 tokens(),
-                List.copyOf(remembered.values()),
-                unconfirmedFailures());
+                List.copyOf(remembered.values()), unconfirmedFailures(), machines);
     }
 
     /** Begins a decision. */
@@ -281,7 +283,15 @@ final class Book implements LedgerView {
         make(new Change.Measured(all));
     }
 
-    void note(RunCheck check) {
+    void noteMachines(SortedMap<String, Long> all) {
+make(new Change.MachinesNoted(all));
+}
+
+void noteStandstill(String runId, long sinceMillis) {
+make(new Change.StoodStill(runId, sinceMillis));
+}
+
+void note(RunCheck check) {
         make(new Change.Checked(check));
     }
 
@@ -325,7 +335,9 @@ final class Book implements LedgerView {
                         .toList();
                 forgetPublished();
             }
-            case Change.Measured measured -> measurements = measured.measurements();
+            case Change.StoodStill still -> executions.computeIfPresent(still.runId(), (_, execution) -> execution.stillSince(still.sinceMillis()));
+case Change.MachinesNoted noted -> machines = noted.machines();
+case Change.Measured measured -> measurements = measured.measurements();
             case Change.Checked(RunCheck check) -> checks.put(check.runId(), check);
             case Change.TokenChanged(Token token) -> tokens.put(token.name(), token);
             case Change.Bound bound -> warehouse = bound.mark();
@@ -555,7 +567,12 @@ final class Book implements LedgerView {
     }
 
     @Override
-    public Measurements measurements() {
+    public SortedMap<String, Long> machines() {
+return Collections.unmodifiableSortedMap(machines);
+}
+
+@Override
+public Measurements measurements() {
         return measurements;
     }
 

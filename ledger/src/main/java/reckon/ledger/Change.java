@@ -33,6 +33,11 @@ sealed interface Change {
 
     record Agreed(String runId, List<Item> accepted, List<String> lost) implements Change {}
 
+    record StoodStill(String runId, long sinceMillis) implements Change {}
+
+    /** In place of the earlier ones. */
+    record MachinesNoted(SortedMap<String, Long> machines) implements Change {}
+
     record Awaited(Publication publication) implements Change {}
 
     record Remaking(String runId, @Nullable Remake remake) implements Change {}

@@ -171,6 +171,12 @@ public sealed interface Command {
     /** Forgets a trial that has ended, so that its files can go. */
     record Expire(String runId) implements Command {}
 
+    /** @param sinceMillis since when nothing of an undecided run has moved, or 0 once it moves again */
+    record StandStill(String runId, long term, long sinceMillis) implements Step {}
+
+    /** Replaces {@link LedgerView#machines}. */
+    record NoteMachines(SortedMap<String, Long> machines) implements Command {}
+
     /** Ends a run that is not committed. Answered by {@link Reply.Changed}. */
     record Fail(String runId, long term, String error, String summary) implements Step {}
 

@@ -19,6 +19,7 @@ import reckon.ledger.Reply.Verdict;
  * @param number from 0; each restart adds one, and a run that loses its turn goes on at the next thousand
  * @param series where the series stood when the run's turn came; empty while it is queued
  * @param agreed the accepted items, by name
+ * @param stillSinceMillis since when nothing of the run has moved, or 0 unless a leader has noted that
  */
 public record Execution(
         byte[] plan,
@@ -26,8 +27,8 @@ public record Execution(
         int number,
         SortedMap<String, Long> series,
         SortedMap<String, Item> agreed,
-        SortedSet<String> lost) {
-    private static final int NUMBERS_A_TURN = 1000;
+        SortedSet<String> lost, long stillSinceMillis) {
+ private static final int NUMBERS_A_TURN = 1000;
 
     public Execution {
         seen = Objects.requireNonNullElse(seen, List.of());
@@ -43,10 +44,10 @@ public record Execution(
                 0,
                 Collections.emptySortedMap(),
                 Collections.emptySortedMap(),
-                Collections.emptySortedSet());
-    }
+                Collections.emptySortedSet(), 0);
+}
 
-    /** How often the run has started again since it last got its turn. */
+/** How often the run has started again since it last got its turn. */
     public int restarts() {
         return number % NUMBERS_A_TURN;
     }
@@ -58,10 +59,14 @@ public record Execution(
 
     Execution begun(int newNumber, SortedMap<String, Long> seriesSeen) {
         return new Execution(
-                plan, seen, newNumber, seriesSeen, Collections.emptySortedMap(), Collections.emptySortedSet());
-    }
+                plan, seen, newNumber, seriesSeen, Collections.emptySortedMap(), Collections.emptySortedSet(), 0);
+}
 
-    Execution with(List<Item> accepted, List<String> newlyLost) {
+Execution stillSince(long millis) {
+return new Execution(plan, seen, number, series, agreed, lost, millis);
+}
+
+Execution with(List<Item> accepted, List<String> newlyLost) {
         SortedMap<String, Item> all = new TreeMap<>(agreed);
         accepted.forEach(item -> all.put(item.name(), item));
         SortedSet<String> allLost = new TreeSet<>(lost);
@@ -72,7 +77,7 @@ public record Execution(
                 number,
                 series,
                 Collections.unmodifiableSortedMap(all),
-                Collections.unmodifiableSortedSet(allLost));
+                Collections.unmodifiableSortedSet(allLost), stillSinceMillis);
     }
 
     /** The items share the entry but not the verdict. */

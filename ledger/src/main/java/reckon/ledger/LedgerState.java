@@ -89,7 +89,8 @@ public final class LedgerState {
             case Command.AdvanceSeries advance -> new SeriesMoves(book).advance(advance.name(), advance.last());
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
-            case Command.Measure measure -> measure(measure.news());
+            case Command.NoteMachines note -> noteMachines(note);
+ case Command.Measure measure -> measure(measure.news());
             case Command.Check check -> note(check.check());
             case Command.Grant grant -> new TokenRules(book).grant(grant.token());
             case Command.Revoke revoke -> new TokenRules(book).revoke(revoke.name());
@@ -167,7 +168,12 @@ public final class LedgerState {
         }
     }
 
-    private Reply measure(Measurements news) {
+    private Reply noteMachines(Command.NoteMachines note) {
+ book.noteMachines(note.machines());
+return new Reply.Done();
+}
+
+private Reply measure(Measurements news) {
         book.note(book.measurements().then(news));
         return new Reply.Done();
     }

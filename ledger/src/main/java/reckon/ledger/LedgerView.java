@@ -100,6 +100,9 @@ public interface LedgerView {
     /** The speeds and losses that the cluster has seen in its runs. */
     Measurements measurements();
 
+    /** By the name of each recent machine, roughly when a leader last saw a worker of it. */
+    SortedMap<String, Long> machines();
+
     /** By name, with those that are revoked. */
     List<Token> tokens();
 

@@ -51,7 +51,8 @@ final class RunSteps {
             case Command.Replan replan
             when isRemaking(run) -> unpublished.replan(run, replan.admit().plan());
             case Command.Replan replan -> admissions.replan(run, replan.admit());
-            case Command.Agree agree -> agree(run, agree);
+            case Command.StandStill still -> standStill(run, still.sinceMillis());
+ case Command.Agree agree -> agree(run, agree);
             case Command.Restart restart -> restart(run, restart.execution(), null);
             case Command.Revise revise -> revise(run, revise);
             case Command.Publish publish when isRemaking(run) -> unpublished.remade(run, publish);
@@ -78,7 +79,14 @@ final class RunSteps {
         return new Reply.Changed(book.turnAway(run, error, summary));
     }
 
-    private Reply agree(Run run, Command.Agree agree) {
+    private Reply standStill(Run run, long sinceMillis) {
+if (run.state().isUndecided()) {
+book.noteStandstill(run.id(), sinceMillis);
+}
+return new Reply.Changed(run);
+}
+
+private Reply agree(Run run, Command.Agree agree) {
         Refused refused = unlessExecuting(run, agree.execution());
         if (refused != null) {
             return refused;

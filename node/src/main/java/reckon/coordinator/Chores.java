@@ -36,14 +36,19 @@ public final class Chores {
     }
 
     static void start(String name, Services services, Publisher publisher, Chore chore) {
-        Thread.ofPlatform().name(name).daemon().start(new Chores(services, publisher, chore)::watch);
+        Threads.keepUp(name, new Chores(services, publisher, chore)::watch);
     }
 
     private void watch() {
         while (!publisher.isClosed()) {
             for (Run run : waiting()) {
                 underWay.add(run.id());
-                Thread.ofPlatform().name(run.id()).daemon().start(() -> perform(run));
+                try {
+    Thread.ofPlatform().name(run.id()).daemon().start(() -> perform(run));
+} catch (OutOfMemoryError noThread) {
+    underWay.remove(run.id());
+    throw noThread;
+}
             }
             var _ = services.changes()
                     .await(RETRY, () -> publisher.isClosed() || !waiting().isEmpty());
@@ -62,7 +67,7 @@ public final class Chores {
     private void perform(Run run) {
         try {
             chore.perform(run);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOG.warn("Work on run {} will be tried again: {}", run.key(), e.toString());
             if (e instanceof ReckonException) {
                 // If it does not, status says so and the leadership is handed over.

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.catalog.CatalogHost;
 import reckon.coordinator.checks.Scrubber;
@@ -19,6 +20,7 @@ public record Leadership(
         SchedulerHost scheduler = new SchedulerHost(services, term, publisher);
         publisher.start();
         scheduler.start();
+ Threads.keepUp("machines", () -> new KnownMachines(services.majority(), scheduler).keepNoted(publisher));
         Admission admission = new Admission(services, publisher, scheduler);
         Chores.start(
                 "replanning",

@@ -5,6 +5,6 @@ public final class RestartNeededException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     RestartNeededException() {
-        super("A task of an ended run does not stop computing, so the worker starts again", null, false, false);
+        super("A task of an ended run does not stop, so the worker starts again", null, false, false);
     }
 }

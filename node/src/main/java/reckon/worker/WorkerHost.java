@@ -172,7 +172,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         executing.keySet().stream()
                 .filter(job -> !core.openRuns().contains(job.run()))
                 .forEach(job -> cpuMillis(job).ifPresent(millis -> leftOver.put(job, millis)));
-        if (stuckTasks.needRestart(leftOver, !core.openRuns().isEmpty())) {
+        if (stuckTasks.needRestart(leftOver, !core.openRuns().isEmpty(), now)) {
             throw new RestartNeededException();
         }
     }

@@ -12,16 +12,23 @@ class StuckTasksTest {
 
     @Test
     void onlyWhatATaskComputesAfterItsRunsEndCounts() {
-        assertThat(twoSlots.needRestart(Map.of("a", 5 * TOO_LONG), false)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG - 1), false)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG), false)).isTrue();
+        assertThat(twoSlots.needRestart(Map.of("a", 5 * TOO_LONG), false, 0)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG - 1), false, 0)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG), false, 0)).isTrue();
     }
 
     @Test
     void anOpenRunKeepsItsWorkWhileItHasASlot() {
-        assertThat(twoSlots.needRestart(Map.of("a", 0L, "b", 0L), true)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", 1L), true)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", TOO_LONG), true))
+        assertThat(twoSlots.needRestart(Map.of("a", 0L, "b", 0L), true, 0)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", 1L), true, 0)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", TOO_LONG), true, 0))
                 .isTrue();
+    }
+
+    @Test
+    void aTaskThatHangsWithoutComputingIsStuckAfterAMinute() {
+        assertThat(twoSlots.needRestart(Map.of("a", 5L), false, 100_000)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", 5L), false, 160_000)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", 5L), false, 160_001)).isTrue();
     }
 }

@@ -98,7 +98,11 @@ final class RunDriver {
         takeOver();
     }
 
-    Made made() {
+    long movedMillis() {
+ return standstill.movedMillis();
+}
+
+Made made() {
         return progress.made();
     }
 

@@ -167,6 +167,11 @@ public final class Scheduler {
         return driver(runId).map(RunDriver::made);
     }
 
+    /** When the run last moved, or waited only for other runs' tasks. It is 0 if this execution never has. */
+    public long movedMillis(String runId) {
+        return driver(runId).map(RunDriver::movedMillis).orElse(0L);
+    }
+
     /** Stops a run in any state, and has the workers drop it. */
     public void end(String runId, long nowMillis) {
         setTime(nowMillis);

@@ -10,19 +10,24 @@ public final class Standstill {
     public static final Duration LIMIT = Duration.ofHours(1);
 
     private final boolean hasDeadline;
-    private long movedMillis;
+    private final long begunMillis;
+ private long movedMillis;
 
     public Standstill(boolean hasDeadline, long nowMillis) {
         this.hasDeadline = hasDeadline;
-        this.movedMillis = nowMillis;
+        this.begunMillis = nowMillis;
     }
 
     void moved(long nowMillis) {
         movedMillis = nowMillis;
     }
 
-    public boolean isTooLong(long nowMillis) {
-        return !hasDeadline && nowMillis - movedMillis > LIMIT.toMillis();
+    long movedMillis() {
+ return movedMillis;
+}
+
+public boolean isTooLong(long nowMillis) {
+        return !hasDeadline && nowMillis - Math.max(begunMillis, movedMillis) > LIMIT.toMillis();
     }
 
     /** The error of a run that has stood still for too long. */

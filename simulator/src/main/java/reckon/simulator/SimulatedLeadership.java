@@ -1,5 +1,8 @@
 package reckon.simulator;
 
+import reckon.schedule.RunView;
+import reckon.schedule.Standstill;
+import reckon.schedule.NotedStandstills;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,13 +32,14 @@ import reckon.schedule.RunRequest;
 import reckon.schedule.Scheduler;
 
 /** Hosts one term's real {@link Scheduler}, and hands what it decides to the real commit. */
-final class SimulatedLeadership implements Effects {
+final class SimulatedLeadership implements Effects, NotedStandstills.Host {
     final long term;
     final SimulatedCommitHost commit;
 
     private final Simulation simulation;
     private final SimulatedCoordinator node;
     private final Scheduler scheduler;
+ private final NotedStandstills standstills = new NotedStandstills(this);
     private final Set<String> started = new LinkedHashSet<>();
 
     SimulatedLeadership(Simulation simulation, SimulatedCoordinator node, long term) {
@@ -44,6 +48,32 @@ final class SimulatedLeadership implements Effects {
         this.term = term;
         scheduler = new Scheduler(node.address, term, simulation.model.topology(), now(), this);
         commit = new SimulatedCommitHost(simulation, node, term, () -> node.after(0, this::followLedger));
+        node.after(1, this::lookAtStandstills);
+    }
+
+    private void lookAtStandstills() {
+        if (!node.leadsIn(term)) {
+            return;
+        }
+        LedgerView ledger = simulation.consensus.viewOf(term);
+        for (Run run : ledger.undecided()) {
+            if (run.state() == Run.State.RUNNING && run.deadlineMillis() == 0) {
+                long notedMillis = ledger.execution(run.id()).orElseThrow().stillSinceMillis();
+                standstills.look(run.id(), notedMillis, scheduler.movedMillis(run.id()), now());
+            }
+        }
+        node.after(1, this::lookAtStandstills);
+    }
+
+    @Override
+    public void noteStandstill(String runId, long sinceMillis) {
+        insist(new Command.StandStill(runId, term, sinceMillis), _ -> {});
+    }
+
+    @Override
+    public void giveUp(String runId) {
+        String cause = Standstill.gaveUp(scheduler.view(runId).map(RunView::waitingFor).orElse("the warehouse"));
+        commit.call((machine, now) -> machine.fail(runId, cause, "{}", now));
     }
 
     void schedule(Consumer<Scheduler> call) {

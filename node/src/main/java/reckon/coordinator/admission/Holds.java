@@ -1,5 +1,7 @@
 package reckon.coordinator.admission;
 
+import reckon.coordinator.running.KnownMachines;
+import reckon.commit.RecoveryNeeded;
 import static java.util.stream.Collectors.toSet;
 
 import java.nio.file.NoSuchFileException;
@@ -42,7 +44,7 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                 // The check of the warehouse, which goes on beside the plan, may have outlasted a refusal that both
                 // met.
                 boolean mayHavePassed = tries == 1 && StoreRefusal.caused(e);
-                if (!(mayHavePassed || isHeld(submission.request(), e))
+                if (!(mayHavePassed || isHeld(submission.request(), e) || (submission.deadlineMillis() != 0 && isStoreAway(e)))
                         || services.majority()
                                 .read(view -> view.unfailedRun(submission.key()))
                                 .isPresent()) {
@@ -72,11 +74,19 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                 || publisher.problem().isPresent();
     }
 
+    /** A wrong address and a lost warehouse look the same, so only a deadline says that this is worth waiting for. */
+    private boolean isStoreAway(ReckonException failure) {
+        return ReckonException.isOutage(failure)
+                || (failure.kind() != ReckonException.Kind.USAGE
+                        && !RecoveryNeeded.caused(failure)
+                        && publisher.problem().isPresent());
+    }
+
     private boolean isHeld(PipelineRequest request, RuntimeException failure) {
         return willPass(failure)
                 || (request.inputOnWorkers()
                         && causesOf(failure).anyMatch(NoSuchFileException.class::isInstance)
-                        && isAMachineAway());
+                        && new KnownMachines(services.majority(), scheduler).isOneAway());
     }
 
     public static boolean willPass(RuntimeException failure) {
@@ -90,12 +100,5 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
 
-    private boolean isAMachineAway() {
-        List<WorkerView> workers = scheduler.workers();
-        Set<String> up = workers.stream()
-                .filter(WorkerView::alive)
-                .map(view -> view.worker().machine())
-                .collect(toSet());
-        return workers.stream().anyMatch(view -> !up.contains(view.worker().machine()));
-    }
+    
 }

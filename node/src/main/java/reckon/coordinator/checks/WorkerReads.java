@@ -1,5 +1,6 @@
 package reckon.coordinator.checks;
 
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,10 +39,11 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
 
     private static final int SHARE_FILES = 64;
     private static final int TRIES = 3;
+ private static final long LOOK_MILLIS = 500;
 
     private record Share(List<PublishedFile> files, List<String> triedOn) {}
 
-    private record Asked(Share share, CompletableFuture<Optional<List<OutputFile>>> answer) {}
+    private record Asked(Share share, String address, CompletableFuture<Optional<List<OutputFile>>> answer) {}
 
     /**
      * The files with the checksums that they have now. It fails, naming the file, if one is not as it was published.
@@ -56,13 +58,13 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
             List<WorkerInfo> readers = readers();
             for (Asked asked : ask(waiting, readers)) {
                 try {
-                    List<OutputFile> found = Parallel.await(asked.answer).orElseThrow(WorkerReads::silence);
+                    List<OutputFile> found = answerTo(asked).orElseThrow(WorkerReads::silence);
                     for (int i = 0; i < found.size(); i++) {
                         asked.share.files.get(i).requireSame(found.get(i));
                         summed.put(asked.share.files.get(i), found.get(i));
                     }
                 } catch (ReckonException e) {
-                    if (asked.share.triedOn.size() >= (e.kind().isTransient() ? TRIES : Math.min(2, readers.size()))) {
+                    if (!isAnyoneUp.getAsBoolean() || asked.share.triedOn.size() >= (e.kind().isTransient() ? TRIES : Math.min(2, readers.size()))) {
                         throw e;
                     }
                     waiting.addFirst(asked.share);
@@ -70,6 +72,18 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
             }
         }
         return Lists.map(files, file -> Objects.requireNonNull(summed.get(file)));
+    }
+
+    /** Empty as soon as the leader has given the worker up. */
+    private Optional<List<OutputFile>> answerTo(Asked asked) {
+        while (!Parallel.await(
+                asked.answer.thenApply(_ -> true).completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS))) {
+            if (!isAnyoneUp.getAsBoolean()
+                    || !Lists.map(workers.get(), WorkerInfo::address).contains(asked.address)) {
+                return Optional.empty();
+            }
+        }
+        return Parallel.await(asked.answer);
     }
 
     /** As {@link #summed}, without any worker. */
@@ -95,7 +109,7 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
             free.remove(chosen);
             wave.add(new Asked(
                     new Share(share.files, Lists.join(share.triedOn, List.of(chosen.machine()))),
-                    reader.sum(chosen.address(), share.files)));
+                    chosen.address(), reader.sum(chosen.address(), share.files)));
         }
         return wave;
     }

@@ -61,7 +61,11 @@ public final class Decisions {
         insist(new Command.Restart(active.run().id(), term, active.execution().number()), _ -> {});
     }
 
-    public void revise(ActiveRun active, byte[] plan) {
+    public void noteStandstill(String runId, long sinceMillis) {
+insist(new Command.StandStill(runId, term, sinceMillis), _ -> {});
+}
+
+public void revise(ActiveRun active, byte[] plan) {
         insist(new Command.Revise(active.run().id(), term, active.execution().number(), plan), _ -> {});
     }
 

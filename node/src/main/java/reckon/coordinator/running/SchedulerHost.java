@@ -1,5 +1,9 @@
 package reckon.coordinator.running;
 
+import reckon.plan.Lists;
+import reckon.ledger.LedgerView;
+import reckon.schedule.Standstill;
+import reckon.schedule.NotedStandstills;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -89,6 +93,7 @@ public final class SchedulerHost implements AutoCloseable {
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
     private final DecodedPlans plans = new DecodedPlans();
     private final Measuring measuring;
+ private final NotedStandstills standstills = new NotedStandstills(new HostEffects());
     private Scheduler scheduler;
 
     public SchedulerHost(Services services, long term, Publisher publisher) {
@@ -107,6 +112,7 @@ public final class SchedulerHost implements AutoCloseable {
 
     public void start() {
         measuring.start();
+ var _ = thread.scheduleWithFixedDelay(guarded(this::lookAtStandstills), 1, 1, TimeUnit.SECONDS);
         var _ = thread.scheduleWithFixedDelay(
                 guarded(() -> {
                     readMessages();
@@ -251,10 +257,7 @@ public final class SchedulerHost implements AutoCloseable {
             if (run.state().isUndecided()
                     && run.deadlineMillis() != 0
                     && run.deadlineMillis() <= System.currentTimeMillis()) {
-                String waiting = progressNow(run.id())
-                        .map(progress -> progress.view().waitingFor())
-                        .or(() -> services.majority().read(view -> view.obstacleOf(run)))
-                        .orElse("its plan");
+                String waiting = waitingFor(run);
                 fail(
                         run.id(),
                         "The deadline " + Instant.ofEpochMilli(run.deadlineMillis())
@@ -266,6 +269,27 @@ public final class SchedulerHost implements AutoCloseable {
                         .read(view -> view.execution(run.id()))
                         .ifPresent(execution -> begin(run, execution));
             }
+        }
+    }
+
+    private String waitingFor(Run run) {
+        return progressNow(run.id())
+                .map(progress -> progress.view().waitingFor())
+                .or(() -> services.majority().read(view -> view.obstacleOf(run)))
+                .orElse("its plan");
+    }
+
+    /** A run that waits for its turn counts as moving, since the runs before it have their own limits. */
+    private void lookAtStandstills() {
+        List<Run> open = Lists.filter(services.majority().read(LedgerView::undecided), run -> run.deadlineMillis() == 0);
+        standstills.keepOnly(Lists.map(open, Run::id));
+        for (Run run : open) {
+            boolean isInLine = run.state() == Run.State.QUEUED
+                    && services.majority().read(view -> view.obstacleOf(run)).isPresent();
+            long movedMillis = isInLine ? now() : scheduler.movedMillis(run.id());
+            services.majority()
+                    .read(view -> view.execution(run.id()))
+                    .ifPresent(execution -> standstills.look(run.id(), execution.stillSinceMillis(), movedMillis, now()));
         }
     }
 
@@ -395,7 +419,17 @@ public final class SchedulerHost implements AutoCloseable {
         return clockOffsetMillis + System.nanoTime() / 1_000_000;
     }
 
-    private final class HostEffects implements Effects {
+    private final class HostEffects implements Effects, NotedStandstills.Host {
+        @Override
+        public void noteStandstill(String runId, long sinceMillis) {
+            decisions.noteStandstill(runId, sinceMillis);
+        }
+
+        @Override
+        public void giveUp(String runId) {
+            services.majority().read(view -> view.runById(runId)).ifPresent(run -> fail(runId, Standstill.gaveUp(waitingFor(run))));
+        }
+
         @Override
         public void send(String address, Message message) {
             services.transport()

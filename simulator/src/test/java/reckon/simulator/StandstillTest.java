@@ -1,0 +1,36 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The hour of a run without a deadline counts from its last progress, under whichever leader. */
+class StandstillTest {
+    private static Scenario night() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 100);
+        return new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1);
+    }
+
+    @Test
+    void aRunWithoutWorkersGivesUpThoughLeadersChange() {
+        Scenario night = night().at(5, s -> s.faults.kill(s.worker(0), Faults.FOR_GOOD, true))
+                .at(1_500, s -> s.faults.kill(s.leader(), 1))
+                .at(3_000, s -> s.faults.kill(s.leader(), 1))
+                .runFor(4_000);
+
+        assertThat(night.run.failures).singleElement().asString().contains("gave up after an hour");
+        assertThat(night.simulation.events.seconds()).isGreaterThan(3_600);
+    }
+
+    @Test
+    void progressStartsTheHourAgainForTheNextLeaderToo() {
+        Scenario night = night().at(5, s -> s.faults.kill(s.worker(0), 3_000, true))
+                .at(3_050, s -> s.faults.kill(s.worker(0), 3_000, true))
+                .at(3_060, s -> s.faults.kill(s.leader(), 1))
+                .runFor(7_000);
+
+        assertThat(night.run.failures).isEmpty();
+        assertThat(night.seconds()).isGreaterThan(6_050);
+    }
+}
