@@ -82,6 +82,4 @@ class CostlyFaultsTest {
                 "it waits for a pinned copy",
                 () -> assertThat(night.run.failures).isEmpty());
     }
-
-    
 }

@@ -1,12 +1,12 @@
 package reckon.client;
 
-import java.time.Instant;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,10 +71,13 @@ public final class Client {
         String admission = runPath(String.valueOf(request.key())) + "/admission";
         JsonNode run = post("/v1/runs", request, answer -> {
             if (answer.has("queue_full")) {
-String deadline = request.deadline();
-if (deadline != null && Instant.parse(deadline).isBefore(Instant.now())) {
-throw new ReckonException(ReckonException.Kind.DATA, "The deadline %s has passed, and %s".formatted(deadline, answer.path("error").asString()));
-}
+                String deadline = request.deadline();
+                if (deadline != null && Instant.parse(deadline).isBefore(Instant.now())) {
+                    throw new ReckonException(
+                            ReckonException.Kind.DATA,
+                            "The deadline %s has passed, and %s"
+                                    .formatted(deadline, answer.path("error").asString()));
+                }
                 onAdmission.accept(JsonNodeFactory.instance
                         .objectNode()
                         .put("state", "queued")

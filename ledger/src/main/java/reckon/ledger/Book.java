@@ -46,9 +46,10 @@ final class Book implements LedgerView {
             Measurements measurements,
             List<Token> tokens,
             List<Change.Remembered> remembered,
-            List<String> unconfirmedFailures, SortedMap<String, Long> machines) {
- Stored {
- machines = Objects.requireNonNullElse(machines, Collections.emptySortedMap());
+            List<String> unconfirmedFailures,
+            SortedMap<String, Long> machines) {
+        Stored {
+            machines = Objects.requireNonNullElse(machines, Collections.emptySortedMap());
             unconfirmedFailures = Objects.requireNonNullElse(unconfirmedFailures, List.of());
             remembered = Objects.requireNonNullElse(remembered, List.of());
             tokens = Objects.requireNonNullElse(tokens, List.of());
@@ -90,7 +91,7 @@ final class Book implements LedgerView {
     private final SortedMap<String, Token> tokens = new TreeMap<>();
 
     private Measurements measurements = Measurements.NONE;
- private SortedMap<String, Long> machines = Collections.emptySortedMap();
+    private SortedMap<String, Long> machines = Collections.emptySortedMap();
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
     private final List<Change> changes = new ArrayList<>();
@@ -143,7 +144,7 @@ final class Book implements LedgerView {
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
         measurements = stored.measurements();
- machines = stored.machines();
+        machines = stored.machines();
         stored.tokens().forEach(token -> tokens.put(token.name(), token));
         amendments = List.copyOf(stored.amendments());
         stored.checks().forEach(check -> checks.put(check.runId(), check));
@@ -180,7 +181,9 @@ final class Book implements LedgerView {
                 allChecks,
                 measurements,
                 tokens(),
-                List.copyOf(remembered.values()), unconfirmedFailures(), machines);
+                List.copyOf(remembered.values()),
+                unconfirmedFailures(),
+                machines);
     }
 
     /** Begins a decision. */
@@ -284,14 +287,14 @@ final class Book implements LedgerView {
     }
 
     void noteMachines(SortedMap<String, Long> all) {
-make(new Change.MachinesNoted(all));
-}
+        make(new Change.MachinesNoted(all));
+    }
 
-void noteStandstill(String runId, long sinceMillis) {
-make(new Change.StoodStill(runId, sinceMillis));
-}
+    void noteStandstill(String runId, long sinceMillis) {
+        make(new Change.StoodStill(runId, sinceMillis));
+    }
 
-void note(RunCheck check) {
+    void note(RunCheck check) {
         make(new Change.Checked(check));
     }
 
@@ -335,9 +338,10 @@ void note(RunCheck check) {
                         .toList();
                 forgetPublished();
             }
-            case Change.StoodStill still -> executions.computeIfPresent(still.runId(), (_, execution) -> execution.stillSince(still.sinceMillis()));
-case Change.MachinesNoted noted -> machines = noted.machines();
-case Change.Measured measured -> measurements = measured.measurements();
+            case Change.StoodStill still ->
+                executions.computeIfPresent(still.runId(), (_, execution) -> execution.stillSince(still.sinceMillis()));
+            case Change.MachinesNoted noted -> machines = noted.machines();
+            case Change.Measured measured -> measurements = measured.measurements();
             case Change.Checked(RunCheck check) -> checks.put(check.runId(), check);
             case Change.TokenChanged(Token token) -> tokens.put(token.name(), token);
             case Change.Bound bound -> warehouse = bound.mark();
@@ -568,11 +572,11 @@ case Change.Measured measured -> measurements = measured.measurements();
 
     @Override
     public SortedMap<String, Long> machines() {
-return Collections.unmodifiableSortedMap(machines);
-}
+        return Collections.unmodifiableSortedMap(machines);
+    }
 
-@Override
-public Measurements measurements() {
+    @Override
+    public Measurements measurements() {
         return measurements;
     }
 

@@ -27,8 +27,9 @@ public record Execution(
         int number,
         SortedMap<String, Long> series,
         SortedMap<String, Item> agreed,
-        SortedSet<String> lost, long stillSinceMillis) {
- private static final int NUMBERS_A_TURN = 1000;
+        SortedSet<String> lost,
+        long stillSinceMillis) {
+    private static final int NUMBERS_A_TURN = 1000;
 
     public Execution {
         seen = Objects.requireNonNullElse(seen, List.of());
@@ -44,10 +45,11 @@ public record Execution(
                 0,
                 Collections.emptySortedMap(),
                 Collections.emptySortedMap(),
-                Collections.emptySortedSet(), 0);
-}
+                Collections.emptySortedSet(),
+                0);
+    }
 
-/** How often the run has started again since it last got its turn. */
+    /** How often the run has started again since it last got its turn. */
     public int restarts() {
         return number % NUMBERS_A_TURN;
     }
@@ -60,13 +62,13 @@ public record Execution(
     Execution begun(int newNumber, SortedMap<String, Long> seriesSeen) {
         return new Execution(
                 plan, seen, newNumber, seriesSeen, Collections.emptySortedMap(), Collections.emptySortedSet(), 0);
-}
+    }
 
-Execution stillSince(long millis) {
-return new Execution(plan, seen, number, series, agreed, lost, millis);
-}
+    Execution stillSince(long millis) {
+        return new Execution(plan, seen, number, series, agreed, lost, millis);
+    }
 
-Execution with(List<Item> accepted, List<String> newlyLost) {
+    Execution with(List<Item> accepted, List<String> newlyLost) {
         SortedMap<String, Item> all = new TreeMap<>(agreed);
         accepted.forEach(item -> all.put(item.name(), item));
         SortedSet<String> allLost = new TreeSet<>(lost);
@@ -77,7 +79,8 @@ Execution with(List<Item> accepted, List<String> newlyLost) {
                 number,
                 series,
                 Collections.unmodifiableSortedMap(all),
-                Collections.unmodifiableSortedSet(allLost), stillSinceMillis);
+                Collections.unmodifiableSortedSet(allLost),
+                stillSinceMillis);
     }
 
     /** The items share the entry but not the verdict. */

@@ -90,7 +90,7 @@ public final class LedgerState {
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
             case Command.NoteMachines note -> noteMachines(note);
- case Command.Measure measure -> measure(measure.news());
+            case Command.Measure measure -> measure(measure.news());
             case Command.Check check -> note(check.check());
             case Command.Grant grant -> new TokenRules(book).grant(grant.token());
             case Command.Revoke revoke -> new TokenRules(book).revoke(revoke.name());
@@ -169,11 +169,11 @@ public final class LedgerState {
     }
 
     private Reply noteMachines(Command.NoteMachines note) {
- book.noteMachines(note.machines());
-return new Reply.Done();
-}
+        book.noteMachines(note.machines());
+        return new Reply.Done();
+    }
 
-private Reply measure(Measurements news) {
+    private Reply measure(Measurements news) {
         book.note(book.measurements().then(news));
         return new Reply.Done();
     }

@@ -52,7 +52,7 @@ final class RunSteps {
             when isRemaking(run) -> unpublished.replan(run, replan.admit().plan());
             case Command.Replan replan -> admissions.replan(run, replan.admit());
             case Command.StandStill still -> standStill(run, still.sinceMillis());
- case Command.Agree agree -> agree(run, agree);
+            case Command.Agree agree -> agree(run, agree);
             case Command.Restart restart -> restart(run, restart.execution(), null);
             case Command.Revise revise -> revise(run, revise);
             case Command.Publish publish when isRemaking(run) -> unpublished.remade(run, publish);
@@ -80,13 +80,13 @@ final class RunSteps {
     }
 
     private Reply standStill(Run run, long sinceMillis) {
-if (run.state().isUndecided()) {
-book.noteStandstill(run.id(), sinceMillis);
-}
-return new Reply.Changed(run);
-}
+        if (run.state().isUndecided()) {
+            book.noteStandstill(run.id(), sinceMillis);
+        }
+        return new Reply.Changed(run);
+    }
 
-private Reply agree(Run run, Command.Agree agree) {
+    private Reply agree(Run run, Command.Agree agree) {
         Refused refused = unlessExecuting(run, agree.execution());
         if (refused != null) {
             return refused;

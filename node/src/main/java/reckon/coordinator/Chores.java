@@ -44,11 +44,11 @@ public final class Chores {
             for (Run run : waiting()) {
                 underWay.add(run.id());
                 try {
-    Thread.ofPlatform().name(run.id()).daemon().start(() -> perform(run));
-} catch (OutOfMemoryError noThread) {
-    underWay.remove(run.id());
-    throw noThread;
-}
+                    Thread.ofPlatform().name(run.id()).daemon().start(() -> perform(run));
+                } catch (OutOfMemoryError noThread) {
+                    underWay.remove(run.id());
+                    throw noThread;
+                }
             }
             var _ = services.changes()
                     .await(RETRY, () -> publisher.isClosed() || !waiting().isEmpty());

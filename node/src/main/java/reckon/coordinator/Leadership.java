@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.catalog.CatalogHost;
 import reckon.coordinator.checks.Scrubber;
@@ -9,6 +8,7 @@ import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.index.AbandonedAdoptions;
 import reckon.coordinator.planning.CommittedPlans;
 import reckon.coordinator.planning.Replanning;
+import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.schedule.WorkerView;
 
@@ -20,7 +20,7 @@ public record Leadership(
         SchedulerHost scheduler = new SchedulerHost(services, term, publisher);
         publisher.start();
         scheduler.start();
- Threads.keepUp("machines", () -> new KnownMachines(services.majority(), scheduler).keepNoted(publisher));
+        Threads.keepUp("machines", () -> new KnownMachines(services.majority(), scheduler).keepNoted(publisher));
         Admission admission = new Admission(services, publisher, scheduler);
         Chores.start(
                 "replanning",

@@ -1,12 +1,12 @@
 package reckon.coordinator;
 
-import java.util.concurrent.locks.LockSupport;
 import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 public final class Threads {
     private static final Logger LOG = LoggerFactory.getLogger(Threads.class);

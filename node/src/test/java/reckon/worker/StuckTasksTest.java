@@ -13,14 +13,16 @@ class StuckTasksTest {
     @Test
     void onlyWhatATaskComputesAfterItsRunsEndCounts() {
         assertThat(twoSlots.needRestart(Map.of("a", 5 * TOO_LONG), false, 0)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG - 1), false, 0)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG - 1), false, 0))
+                .isFalse();
         assertThat(twoSlots.needRestart(Map.of("a", 6 * TOO_LONG), false, 0)).isTrue();
     }
 
     @Test
     void anOpenRunKeepsItsWorkWhileItHasASlot() {
         assertThat(twoSlots.needRestart(Map.of("a", 0L, "b", 0L), true, 0)).isFalse();
-        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", 1L), true, 0)).isFalse();
+        assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", 1L), true, 0))
+                .isFalse();
         assertThat(twoSlots.needRestart(Map.of("a", TOO_LONG, "b", TOO_LONG), true, 0))
                 .isTrue();
     }

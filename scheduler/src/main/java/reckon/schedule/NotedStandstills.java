@@ -24,7 +24,7 @@ public final class NotedStandstills {
 
     private final Host host;
     /** When this leader first saw each run, or last saw it move. */
- private final Map<String, Long> lastMillis = new HashMap<>();
+    private final Map<String, Long> lastMillis = new HashMap<>();
 
     public NotedStandstills(Host host) {
         this.host = host;
@@ -38,7 +38,7 @@ public final class NotedStandstills {
      */
     public void look(String runId, long notedMillis, long movedMillis, long nowMillis) {
         long ownMillis = lastMillis.merge(runId, nowMillis, (before, _) -> Math.max(before, movedMillis));
-long sinceMillis = notedMillis == 0 ? ownMillis : Math.max(movedMillis, notedMillis);
+        long sinceMillis = notedMillis == 0 ? ownMillis : Math.max(movedMillis, notedMillis);
         long toNoteMillis = nowMillis - sinceMillis < NOTED_AFTER_MILLIS ? 0 : sinceMillis;
         if (toNoteMillis != notedMillis) {
             host.noteStandstill(runId, toNoteMillis);

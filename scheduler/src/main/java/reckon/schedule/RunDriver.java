@@ -99,10 +99,10 @@ final class RunDriver {
     }
 
     long movedMillis() {
- return standstill.movedMillis();
-}
+        return standstill.movedMillis();
+    }
 
-Made made() {
+    Made made() {
         return progress.made();
     }
 

@@ -61,7 +61,8 @@ public final class Scheduler {
         int asks;
 
         /** As a worker that holds the run has told it. */
-        @Nullable RunShape shape;
+        @Nullable
+        RunShape shape;
 
         Pending(RunRequest request, @Nullable Legacy legacy, long now) {
             this.legacy = legacy;
@@ -317,12 +318,13 @@ public final class Scheduler {
     }
 
     private static boolean giveOne(Member member, List<RunDriver> inTurn) {
-        boolean staysBusy = inTurn.stream().anyMatch(driver -> driver.placement().hasPlentyFor(member));
+        boolean staysBusy =
+                inTurn.stream().anyMatch(driver -> driver.placement().hasPlentyFor(member));
         return inTurn.stream().anyMatch(driver -> driver.placement().giveOne(member, staysBusy));
     }
 
     private void beginPending() {
- takeOverTogether();
+        takeOverTogether();
         for (Pending run : List.copyOf(pending.values())) {
             String name = run.request.name();
             List<Member> holders = members.all().stream()
@@ -351,7 +353,8 @@ public final class Scheduler {
 
     /** A take-over opens new sessions, which drops the answers that are under way, and costs every worker an inventory. */
     private void takeOverTogether() {
-        List<Pending> asked = pending.values().stream().filter(run -> run.asks > 0).toList();
+        List<Pending> asked =
+                pending.values().stream().filter(run -> run.asks > 0).toList();
         if (asked.stream().allMatch(run -> run.shape != null)
                 || asked.stream().anyMatch(run -> run.shape != null && now - run.askedMillis >= ASK_AGAIN_MILLIS)) {
             for (Pending run : asked) {
@@ -403,7 +406,7 @@ public final class Scheduler {
                     driver.reported(member, inRun);
                 } else if (waiting != null && report instanceof Report.Shape shape) {
                     waiting.shape = shape.shape();
- takeOverTogether();
+                    takeOverTogether();
                 }
             }
         }

@@ -11,7 +11,7 @@ public final class Standstill {
 
     private final boolean hasDeadline;
     private final long begunMillis;
- private long movedMillis;
+    private long movedMillis;
 
     public Standstill(boolean hasDeadline, long nowMillis) {
         this.hasDeadline = hasDeadline;
@@ -23,10 +23,10 @@ public final class Standstill {
     }
 
     long movedMillis() {
- return movedMillis;
-}
+        return movedMillis;
+    }
 
-public boolean isTooLong(long nowMillis) {
+    public boolean isTooLong(long nowMillis) {
         return !hasDeadline && nowMillis - Math.max(begunMillis, movedMillis) > LIMIT.toMillis();
     }
 

@@ -1,8 +1,5 @@
 package reckon.simulator;
 
-import reckon.schedule.RunView;
-import reckon.schedule.Standstill;
-import reckon.schedule.NotedStandstills;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,10 +23,13 @@ import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.schedule.Effects;
+import reckon.schedule.NotedStandstills;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
 import reckon.schedule.RunRequest;
+import reckon.schedule.RunView;
 import reckon.schedule.Scheduler;
+import reckon.schedule.Standstill;
 
 /** Hosts one term's real {@link Scheduler}, and hands what it decides to the real commit. */
 final class SimulatedLeadership implements Effects, NotedStandstills.Host {
@@ -39,7 +39,7 @@ final class SimulatedLeadership implements Effects, NotedStandstills.Host {
     private final Simulation simulation;
     private final SimulatedCoordinator node;
     private final Scheduler scheduler;
- private final NotedStandstills standstills = new NotedStandstills(this);
+    private final NotedStandstills standstills = new NotedStandstills(this);
     private final Set<String> started = new LinkedHashSet<>();
 
     SimulatedLeadership(Simulation simulation, SimulatedCoordinator node, long term) {
@@ -72,7 +72,8 @@ final class SimulatedLeadership implements Effects, NotedStandstills.Host {
 
     @Override
     public void giveUp(String runId) {
-        String cause = Standstill.gaveUp(scheduler.view(runId).map(RunView::waitingFor).orElse("the warehouse"));
+        String cause =
+                Standstill.gaveUp(scheduler.view(runId).map(RunView::waitingFor).orElse("the warehouse"));
         commit.call((machine, now) -> machine.fail(runId, cause, "{}", now));
     }
 

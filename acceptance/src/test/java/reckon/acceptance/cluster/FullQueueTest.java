@@ -47,7 +47,12 @@ class FullQueueTest {
             assertThat(full.body()).contains("the queue is full");
             assertThat(client.get("/v1/runs/one-more").statusCode()).isEqualTo(404);
             ok(backfill.apply("old-1", NIGHT));
-assertThat(cluster.run("late", NIGHT, "--priority", "low", "--deadline", "2s").expect(1).json().path("error").asString()).contains("The deadline", "the queue is full");
+            assertThat(cluster.run("late", NIGHT, "--priority", "low", "--deadline", "2s")
+                            .expect(1)
+                            .json()
+                            .path("error")
+                            .asString())
+                    .contains("The deadline", "the queue is full");
 
             var waiting = CompletableFuture.supplyAsync(
                     () -> cluster.run("report", "CREATE TABLE report AS SELECT 1 AS i", "--priority", "low"),

@@ -34,9 +34,16 @@ class PassingFaultsTest {
             new LocalCluster(cluster.dir()).stop();
             cluster.start("--workers", 1);
 
-            var night = held(cluster, "expected 2 input files", "CREATE TABLE t AS FROM '*.parquet'", "--input-on-workers", "--expect-files", 2);
+            var night = held(
+                    cluster,
+                    "expected 2 input files",
+                    "CREATE TABLE t AS FROM '*.parquet'",
+                    "--input-on-workers",
+                    "--expect-files",
+                    2);
             cluster.writeInput("later/b.parquet", "SELECT 2 AS id");
-            Files.move(cluster.input().resolve("later/b.parquet"), cluster.input().resolve("b.parquet"));
+            Files.move(
+                    cluster.input().resolve("later/b.parquet"), cluster.input().resolve("b.parquet"));
 
             assertThat(RunningCluster.table(night.join().expect(0).json(), "t")).hasSize(2);
         }
@@ -56,8 +63,8 @@ class PassingFaultsTest {
     }
 
     /** Returns once the submission is seen to wait for that. */
-    private static CompletableFuture<Reckon.Result> held(RunningCluster cluster, String cause, String sql, Object... options)
-            throws Exception {
+    private static CompletableFuture<Reckon.Result> held(
+            RunningCluster cluster, String cause, String sql, Object... options) throws Exception {
         var night = CompletableFuture.supplyAsync(() -> cluster.run("night", sql, options), Thread::startVirtualThread);
         Client client = new LocalCluster(cluster.dir()).client(Duration.ofMinutes(1));
         while (client.get("/v1/runs/night/admission")

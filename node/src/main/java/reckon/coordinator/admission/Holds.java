@@ -1,26 +1,21 @@
 package reckon.coordinator.admission;
 
-import reckon.coordinator.running.KnownMachines;
-import reckon.commit.RecoveryNeeded;
-import static java.util.stream.Collectors.toSet;
-
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
+import reckon.commit.RecoveryNeeded;
 import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.StoreRefusal;
 import reckon.plan.ReckonException;
 import reckon.schedule.Standstill;
-import reckon.schedule.WorkerView;
 
 /**
  * What keeps a run from being planned and says nothing of it: absent workers, copies of input on absent machines, and a
@@ -44,7 +39,9 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                 // The check of the warehouse, which goes on beside the plan, may have outlasted a refusal that both
                 // met.
                 boolean mayHavePassed = tries == 1 && StoreRefusal.caused(e);
-                if (!(mayHavePassed || isHeld(submission.request(), e) || (submission.deadlineMillis() != 0 && isStoreAway(e)))
+                if (!(mayHavePassed
+                                || isHeld(submission.request(), e)
+                                || (submission.deadlineMillis() != 0 && isStoreAway(e)))
                         || services.majority()
                                 .read(view -> view.unfailedRun(submission.key()))
                                 .isPresent()) {
@@ -99,6 +96,4 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
     private static Stream<Throwable> causesOf(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package reckon.coordinator.checks;
 
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,7 +39,7 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
 
     private static final int SHARE_FILES = 64;
     private static final int TRIES = 3;
- private static final long LOOK_MILLIS = 500;
+    private static final long LOOK_MILLIS = 500;
 
     private record Share(List<PublishedFile> files, List<String> triedOn) {}
 
@@ -64,7 +64,9 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
                         summed.put(asked.share.files.get(i), found.get(i));
                     }
                 } catch (ReckonException e) {
-                    if (!isAnyoneUp.getAsBoolean() || asked.share.triedOn.size() >= (e.kind().isTransient() ? TRIES : Math.min(2, readers.size()))) {
+                    if (!isAnyoneUp.getAsBoolean()
+                            || asked.share.triedOn.size()
+                                    >= (e.kind().isTransient() ? TRIES : Math.min(2, readers.size()))) {
                         throw e;
                     }
                     waiting.addFirst(asked.share);
@@ -109,7 +111,8 @@ public record WorkerReads(Supplier<List<WorkerInfo>> workers, BooleanSupplier is
             free.remove(chosen);
             wave.add(new Asked(
                     new Share(share.files, Lists.join(share.triedOn, List.of(chosen.machine()))),
-                    chosen.address(), reader.sum(chosen.address(), share.files)));
+                    chosen.address(),
+                    reader.sum(chosen.address(), share.files)));
         }
         return wave;
     }

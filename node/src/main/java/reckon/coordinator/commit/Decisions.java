@@ -62,10 +62,10 @@ public final class Decisions {
     }
 
     public void noteStandstill(String runId, long sinceMillis) {
-insist(new Command.StandStill(runId, term, sinceMillis), _ -> {});
-}
+        insist(new Command.StandStill(runId, term, sinceMillis), _ -> {});
+    }
 
-public void revise(ActiveRun active, byte[] plan) {
+    public void revise(ActiveRun active, byte[] plan) {
         insist(new Command.Revise(active.run().id(), term, active.execution().number(), plan), _ -> {});
     }
 

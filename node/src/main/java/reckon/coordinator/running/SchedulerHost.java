@@ -1,9 +1,5 @@
 package reckon.coordinator.running;
 
-import reckon.plan.Lists;
-import reckon.ledger.LedgerView;
-import reckon.schedule.Standstill;
-import reckon.schedule.NotedStandstills;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,8 +37,10 @@ import reckon.gate.GateMessage;
 import reckon.gate.KeptOutWorkers;
 import reckon.input.Parallel;
 import reckon.ledger.Execution;
+import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
@@ -51,10 +49,12 @@ import reckon.protocol.Message;
 import reckon.protocol.Topology;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.Effects;
+import reckon.schedule.NotedStandstills;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
 import reckon.schedule.RunView;
 import reckon.schedule.Scheduler;
+import reckon.schedule.Standstill;
 import reckon.schedule.WorkerView;
 
 /**
@@ -93,7 +93,7 @@ public final class SchedulerHost implements AutoCloseable {
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
     private final DecodedPlans plans = new DecodedPlans();
     private final Measuring measuring;
- private final NotedStandstills standstills = new NotedStandstills(new HostEffects());
+    private final NotedStandstills standstills = new NotedStandstills(new HostEffects());
     private Scheduler scheduler;
 
     public SchedulerHost(Services services, long term, Publisher publisher) {
@@ -112,7 +112,7 @@ public final class SchedulerHost implements AutoCloseable {
 
     public void start() {
         measuring.start();
- var _ = thread.scheduleWithFixedDelay(guarded(this::lookAtStandstills), 1, 1, TimeUnit.SECONDS);
+        var _ = thread.scheduleWithFixedDelay(guarded(this::lookAtStandstills), 1, 1, TimeUnit.SECONDS);
         var _ = thread.scheduleWithFixedDelay(
                 guarded(() -> {
                     readMessages();
@@ -281,7 +281,8 @@ public final class SchedulerHost implements AutoCloseable {
 
     /** A run that waits for its turn counts as moving, since the runs before it have their own limits. */
     private void lookAtStandstills() {
-        List<Run> open = Lists.filter(services.majority().read(LedgerView::undecided), run -> run.deadlineMillis() == 0);
+        List<Run> open =
+                Lists.filter(services.majority().read(LedgerView::undecided), run -> run.deadlineMillis() == 0);
         standstills.keepOnly(Lists.map(open, Run::id));
         for (Run run : open) {
             boolean isInLine = run.state() == Run.State.QUEUED
@@ -289,7 +290,8 @@ public final class SchedulerHost implements AutoCloseable {
             long movedMillis = isInLine ? now() : scheduler.movedMillis(run.id());
             services.majority()
                     .read(view -> view.execution(run.id()))
-                    .ifPresent(execution -> standstills.look(run.id(), execution.stillSinceMillis(), movedMillis, now()));
+                    .ifPresent(
+                            execution -> standstills.look(run.id(), execution.stillSinceMillis(), movedMillis, now()));
         }
     }
 
@@ -427,7 +429,9 @@ public final class SchedulerHost implements AutoCloseable {
 
         @Override
         public void giveUp(String runId) {
-            services.majority().read(view -> view.runById(runId)).ifPresent(run -> fail(runId, Standstill.gaveUp(waitingFor(run))));
+            services.majority()
+                    .read(view -> view.runById(runId))
+                    .ifPresent(run -> fail(runId, Standstill.gaveUp(waitingFor(run))));
         }
 
         @Override

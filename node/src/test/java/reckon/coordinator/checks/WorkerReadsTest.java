@@ -7,19 +7,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import reckon.input.catalog.PublishedFile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.protocol.WorkerInfo;
-import reckon.input.catalog.PublishedFile;
 
 class WorkerReadsTest {
     @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aWorkerThatTheLeaderHasLostIsNotWaitedFor() {
         AtomicBoolean isUp = new AtomicBoolean(true);
-        var reads = new WorkerReads(() -> List.of(new WorkerInfo("w", "m", "m:1", 1, 1, 0, 0, "")), isUp::get, (_, _) -> {
-            isUp.set(false);
-            return new CompletableFuture<>();
-        });
+        var reads =
+                new WorkerReads(() -> List.of(new WorkerInfo("w", "m", "m:1", 1, 1, 0, 0, "")), isUp::get, (_, _) -> {
+                    isUp.set(false);
+                    return new CompletableFuture<>();
+                });
         var file = new PublishedFile("night", "t/a.parquet", new OutputFile("t", "t/a.parquet", 1, 100));
 
         assertThatThrownBy(() -> reads.summed(List.of(file), () -> {})).hasMessageContaining("No worker");
