@@ -1,6 +1,7 @@
 package reckon.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.planner.PlanOptions;
 
@@ -130,6 +132,12 @@ class ShownNumbersTest {
                 "max(n) OVER (PARTITION BY i)",
                 "list(n ORDER BY n) OVER (PARTITION BY k)",
                 "SELECT unnest(list(n)) FROM v GROUP BY k",
+                "SELECT unnest(list('R' || n)) FROM v GROUP BY k",
+                "SELECT unnest(list('R' || n ORDER BY 'R' || n)) FROM v",
+                "SELECT unnest(list(DISTINCT 'R' || n)) FROM v, range(2) GROUP BY k",
+                "SELECT unnest(list(DISTINCT 'R' || n ORDER BY 'R' || n DESC NULLS FIRST)) FROM range(130) r(i) LEFT JOIN v USING (i)",
+                "SELECT unnest(list(DISTINCT {no: n, parcels: i + 8})) FROM v, range(2) GROUP BY k",
+                "SELECT unnest(l) FROM (SELECT unnest(list(l)) AS l FROM (SELECT list('R' || n) AS l FROM v GROUP BY k))",
                 "SELECT unnest(list({n: n, k: k}), recursive := true) FROM v WHERE i >= 0 GROUP BY k",
                 "SELECT x.n FROM (SELECT list({n: n, k: k}) AS l FROM v GROUP BY k), unnest(l) u(x)",
                 "SELECT * FROM (UNPIVOT (SELECT n, i FROM v) ON n, i)",
@@ -236,6 +244,15 @@ class ShownNumbersTest {
             })
     void anOrdinaryFormIsCheckedWithoutShufflingItsRows(String form) {
         assertThat(rowsCompared(form)).isZero();
+    }
+
+    @Test
+    void digitsMayBePutBeforeANumberAfterItsList() {
+        String sql = pipeline("SELECT 2027000000 + unnest(list(n)) AS no FROM v GROUP BY k");
+        engine.run(sql + "; CREATE TABLE numbers AS SELECT n FROM v", SPREAD);
+        ExpectedToFail.because(
+                "a list remembers the digits as they were",
+                () -> assertThatCode(() -> engine.run(sql, SPREAD)).doesNotThrowAnyException());
     }
 
     @Test
@@ -400,6 +417,10 @@ class ShownNumbersTest {
                 "SELECT k, list_transform(list({no: n, other: i + 1}), x -> x.other) FROM v GROUP BY k",
                 "SELECT k, list_transform(list(n), x -> x * 10) FROM v GROUP BY k",
                 "SELECT x FROM (SELECT unnest(list(n)) AS x FROM v GROUP BY k) WHERE x <> 5",
+                "SELECT x FROM (SELECT unnest(list({no: n, other: i + 8})) AS x FROM v GROUP BY k) WHERE x.no <> 8",
+                "SELECT x FROM (SELECT unnest(list(DISTINCT {no: n, other: i + 8})) AS x FROM v GROUP BY k) WHERE x.no <> 8",
+                "SELECT x FROM (SELECT unnest(list('A' || (i + 8) || '-' || n)) AS x FROM v GROUP BY k) WHERE x <> 'A15-8'",
+                "SELECT list(x) FROM (SELECT unnest(list({no: n, other: i + 8})) AS x FROM v GROUP BY k) WHERE x.no <> 8",
                 "SELECT x.other FROM (SELECT unnest(list({no: n, other: i + 1})) AS x FROM v GROUP BY k)",
                 "SELECT * FROM (UNPIVOT (SELECT n, i + 1 AS other FROM v) ON n, other) WHERE name = 'other' AND value > 1",
                 "max(n) OVER (PARTITION BY k)",

@@ -161,6 +161,7 @@ final class NumberTrail {
         Shadows shadows = new Shadows(arriving, columns);
         Extension before = new Extension(aggregate.input(), columns);
         List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
+        List<Assignment> after = new ArrayList<>();
         List<NumberPath> paths = new ArrayList<>();
         for (NumberPath path : arriving) {
             List<Place> keys = Lists.map(
@@ -177,8 +178,15 @@ final class NumberTrail {
             for (AggregateCall call : aggregate.calls()) {
                 given(call, path).ifPresent(value -> {
                     boolean collects = COLLECTING.contains(call.function());
-                    Place result =
-                            shadows.place(call.result(), collects, shadow -> calls.add(shadows.of(call, shadow)));
+                    Place result = shadows.place(call.result(), collects, shadow -> {
+                        if (collects && call.distinct() && shadow.type().kind() == Type.Kind.LIST) {
+                            calls.add(shadows.pairsOf(call, before));
+                            after.add(new Assignment(
+                                    shadow, Shadows.inPairs(calls.getLast().result())));
+                        } else {
+                            calls.add(shadows.of(call, shadow));
+                        }
+                    });
                     Expr sightings = before.add(path.sightingsIn(value, before::add));
                     List<Expr> arguments = collects ? List.of(sightings, NumberTags.SEPARATOR) : List.of(sightings);
                     calls.add(new AggregateCall(
@@ -187,7 +195,8 @@ final class NumberTrail {
                 });
             }
         }
-        return new Tagged(new Rel.Aggregate(before.rel(), aggregate.keys(), calls), paths);
+        Rel grouped = new Rel.Aggregate(before.rel(), aggregate.keys(), calls);
+        return new Tagged(after.isEmpty() ? grouped : Rel.Project.extend(grouped, after), paths);
     }
 
     /** A window's result can show the number of its own row, as {@code max(n) OVER (PARTITION BY invoice)} does. */
@@ -223,7 +232,10 @@ final class NumberTrail {
                 if (path.collected() && !own.isEmpty()) {
                     Expr dealt = NumberTags.dealtOut(path.tag().ref(), list.value());
                     lists.add(beside(list, new Assignment(newTag(), dealt)));
-                    paths.add(path.at(lists.getLast().column(), own));
+                    // An element may have the digits of another's number by chance, which only its shadow tells.
+                    paths.add(path.at(
+                            lists.getLast().column(),
+                            Lists.map(own, place -> new Place(place.column(), place.shadow(), false))));
                 } else {
                     elements.addAll(own);
                 }

@@ -14,6 +14,7 @@ import reckon.plan.Lists;
 import reckon.plan.Raising;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.planner.rewrite.Extension;
 import reckon.planner.rewrite.numbering.NumberPath.Place;
 
 /** Computes the values of one operator a second time, as they would be if every drawn number were one higher. */
@@ -81,6 +82,31 @@ final class Shadows {
                                         key.descending(),
                                         key.nullsFirst()))
                         : call.orderBy());
+    }
+
+    /** For {@code list(DISTINCT x)}: each value with its shadow, since 'R9' and 'R8' sort otherwise than 'R10' and 'R9'. */
+    AggregateCall pairsOf(AggregateCall call, Extension input) {
+        Expr value = call.arguments().getFirst();
+        Expr pair = input.add(new Expr.Template(
+                List.of("CASE WHEN ", " IS NOT NULL THEN [", ", ", "] END"),
+                List.of(value, value, shifted(value)),
+                Type.listOf(value.type())));
+        return new AggregateCall(
+                columns.create("pairs", Type.listOf(pair.type())),
+                call.function(),
+                List.of(pair),
+                true,
+                call.filter(),
+                Lists.map(
+                        call.orderBy(),
+                        key -> new SortKey(pair.reads().getFirst(), key.descending(), key.nullsFirst())));
+    }
+
+    static Expr inPairs(Column pairs) {
+        return new Expr.Template(
+                List.of("list_transform(", ", lambda pair: pair[2])"),
+                List.of(pairs.ref()),
+                pairs.type().children().getFirst());
     }
 
     /** A number that was never drawn must not fail the run. DuckDB allows no TRY around a lambda that calls error(). */
