@@ -191,7 +191,7 @@ class FormerLeadersLogTest {
         assertThatThrownBy(() -> impatient.get("/v1/runs/night?id=" + runId)).isInstanceOf(NoMajorityException.class);
         cluster.coordinator.kill();
         Files.delete(staging);
-        Files.move(folder.resolve("staged"), Files.createDirectory(staging).resolve(runId));
+        Files.move(folder.resolve("staged"), Files.createDirectories(staging).resolve(runId));
     }
 
     /** A link to nothing keeps a record out of the warehouse. */

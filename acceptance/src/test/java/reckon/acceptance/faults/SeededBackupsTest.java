@@ -30,6 +30,7 @@ class SeededBackupsTest {
     @ValueSource(booleans = {false, true})
     void billingGoesOnWithNoRepeatedNumberAndNoSecondBill(boolean onS3) throws IOException {
         Backups backups = onS3 ? Backups.of(LocalS3.shared()) : Backups.of(folder.resolve("shared"));
+        Files.createDirectories(folder.resolve("shared/warehouse"));
         List<String> wrapper = onS3 ? LocalS3.shared().wrapper() : List.of();
         try (Outpost cluster = new Outpost(folder, backups.warehouse(), wrapper, Map.of())) {
             Node worker = cluster.startWorker("w0", wrapper, Map.of());
