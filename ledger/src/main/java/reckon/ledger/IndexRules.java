@@ -157,7 +157,8 @@ final class IndexRules {
                 For those that are this pipeline's own, build their claims:
                     %s
                 For those that billed something else, or may stay unprotected:
-                    %6$s --skip""".formatted(
+                    %6$s --skip
+                To skip another pipeline's later runs too, name them by a pattern that matches none of this one's keys.""".formatted(
                         lacking.size(),
                         index,
                         String.join("', '", keys),

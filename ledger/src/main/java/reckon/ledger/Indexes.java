@@ -48,6 +48,9 @@ public final class Indexes {
     private final List<IndexHistory.Held> everHeld = new ArrayList<>();
     private final Set<Amendment> exemptions = new HashSet<>();
 
+    /** By index, and then by the key of each run that is skipped now. */
+    private final Map<String, Map<String, List<Amendment.Skipped>>> skips = new HashMap<>();
+
     /** By the run's key, as {@link #declaredBy} has them. Runs with the same indexes share one list. */
     private final LayeredMap<List<String>> declared;
 
@@ -61,7 +64,7 @@ public final class Indexes {
 
     private final Map<Question, Long> sums = new ConcurrentHashMap<>();
 
-    private record WithoutEntry(String index) {}
+    private record NeverClaiming(String index) {}
 
     private record Question(
             String index, @Nullable String key, @Nullable String replaces) {}
@@ -87,6 +90,7 @@ public final class Indexes {
         columns.putAll(earlier.columns);
         everHeld.addAll(earlier.everHeld);
         exemptions.addAll(earlier.exemptions);
+        skips.putAll(earlier.skips);
         kinds.putAll(earlier.kinds);
         awaited.addAll(earlier.awaited);
         run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
@@ -129,11 +133,15 @@ public final class Indexes {
         String index = amendment.index();
         keyIn(amendment).filter(key -> runs.find(key).isEmpty()).ifPresent(awaited::add);
         switch (amendment) {
-            case Amendment.Adopted adopted ->
+            case Amendment.Adopted adopted -> {
                 put(index, adopted.run(), Origin.ADOPTED, adopted.claims(), adopted.duplicates());
+                skips.getOrDefault(index, new HashMap<>()).remove(adopted.run());
+            }
             case Amendment.Skipped skipped -> {
                 if (canBeSkipped(index, skipped.run())) {
                     put(index, skipped.run(), Origin.SKIPPED, null);
+                    skips.computeIfAbsent(index, _ -> new HashMap<>())
+                            .merge(skipped.run(), List.of(skipped), Lists::join);
                 }
             }
             case Amendment.Forgotten forgotten ->
@@ -144,7 +152,7 @@ public final class Indexes {
 
     private boolean canBeSkipped(String index, String key) {
         return entryOf(index, key).stream()
-                .allMatch(entry -> entry.origin == Origin.FORGOTTEN
+                .allMatch(entry -> entry.claims == null
                         && !entry.run.profile().use().declared().contains(index));
     }
 
@@ -206,12 +214,17 @@ public final class Indexes {
                 .toList();
     }
 
-    /** Of keys in the order of their turns, those before this one, without any later submission that has passed it. */
-    public List<String> earlierThan(String key, List<String> inTurns) {
-        long admitted = runs.find(key).orElseThrow().admittedAtMillis();
-        return inTurns.stream()
-                .takeWhile(other -> !other.equals(key))
-                .filter(other -> runs.find(other).orElseThrow().admittedAtMillis() <= admitted)
+    /**
+     * Of these keys, those before this one, without any later submission that has passed it. A correction has the place of
+     * the run that it corrects.
+     */
+    public List<String> earlierThan(String key, List<String> keys) {
+        Run first = runs.lineFrom(key).getLast();
+        return keys.stream()
+                .map(other -> runs.find(other).orElseThrow())
+                .filter(other -> PublishedRuns.IN_TURNS.compare(other, first) < 0
+                        && other.admittedAtMillis() <= first.admittedAtMillis())
+                .map(Run::key)
                 .toList();
     }
 
@@ -353,32 +366,40 @@ public final class Indexes {
                 .toList();
     }
 
-    /** The standing runs that have neither claims in the index nor a skip, oldest first. */
-    List<Run> withoutEntry(String index) {
+    /** The standing runs that have no entry in the index, or a skip, oldest first. */
+    List<Run> neverClaiming(String index) {
         return runs.matching(
-                new WithoutEntry(index),
+                new NeverClaiming(index),
                 (now, run) -> now.stands(run)
-                        && now.indexes().entryOf(index, run.key()).isEmpty());
+                        && now.indexes().entryOf(index, run.key()).stream()
+                                .allMatch(entry -> entry.origin == Origin.SKIPPED));
     }
 
-    /**
-     * What lets a pipeline go on beside the run as it is, and share a series with runs that have the same indexes.
-     *
-     * @param own the pipeline's indexes, sorted
-     */
-    public List<Amendment> skipsOf(Run run, List<String> own) {
+    /** By the run's key. */
+    Map<String, List<Amendment.Skipped>> skipsIn(String index) {
+        return skips.getOrDefault(index, Map.of());
+    }
+
+    /** What lets a pipeline go on beside the run as it is, and share a series with runs that have the same indexes. */
+    public List<Amendment> skipsOf(Run run, Amendment.Scope pipeline) {
+        List<String> own = pipeline.indexes();
         List<String> theirs = declaredBy(run.key());
-        List<Amendment> skips = new ArrayList<>();
+        List<Amendment> wanted = new ArrayList<>();
         Lists.filter(theirs, index -> !own.contains(index))
-                .forEach(index -> skips.add(new Amendment.Exempted(own, index)));
+                .forEach(index -> wanted.add(new Amendment.Exempted(own, index)));
         for (String index : Lists.filter(own, name -> canBeSkipped(name, run.key()))) {
-            skips.add(new Amendment.Skipped(run.key(), index));
+            wanted.add(new Amendment.Skipped(run.key(), index, pipeline));
             // An earlier form of this pipeline gets no exemption, or it could go on without the index.
             if (!own.containsAll(theirs)) {
-                skips.add(new Amendment.Exempted(theirs, index));
+                wanted.add(new Amendment.Exempted(theirs, index));
             }
         }
-        return Lists.filter(skips, skip -> !exemptions.contains(skip));
+        return Lists.filter(
+                wanted,
+                each -> !exemptions.contains(each)
+                        && !skipsIn(each.index())
+                                .getOrDefault(run.key(), List.of())
+                                .contains(each));
     }
 
     static boolean drewFrom(Run run, Collection<String> series) {

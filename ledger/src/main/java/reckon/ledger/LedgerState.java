@@ -148,16 +148,17 @@ public final class LedgerState {
                 .filter(Amendment.Forgotten.class::isInstance)
                 .map(Amendment::index)
                 .distinct()
-                .forEach(this::turnAwayUsersOf);
-        amend.batches().forEach(book::amend);
+                .forEach(this::turnAwayTrialsOf);
+        turns.requeueIfOutdatedBy(() -> amend.batches().forEach(book::amend));
         unpublished.advanceTo(amend.mark());
         return new Reply.Done();
     }
 
     /** They have started since the leader looked, and the files of the claims are about to go. */
-    private void turnAwayUsersOf(String index) {
+    private void turnAwayTrialsOf(String index) {
         for (Run run : book.undecided()) {
-            if (run.state() == Run.State.RUNNING
+            if (run.isTrial()
+                    && run.state() == Run.State.RUNNING
                     && book.published().indexes().touchedBy(run.profile()).contains(index)) {
                 book.turnAway(
                         run,

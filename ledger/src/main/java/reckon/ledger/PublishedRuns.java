@@ -147,6 +147,11 @@ public final class PublishedRuns {
                 : new PublishedRuns(Lists.join(Lists.filter(all, wanted), voidByKey.values()), amendments);
     }
 
+    /** As they stood once this one had committed. */
+    public PublishedRuns upTo(Run last) {
+        return only(run -> IN_TURNS.compare(run, last) <= 0);
+    }
+
     public Indexes indexes() {
         Indexes made = indexes;
         if (made == null) {
@@ -251,8 +256,23 @@ public final class PublishedRuns {
         if (replaces == null) {
             return path.matchesKey(key) ? List.of(key) : List.of();
         }
-        Stream<String> inherited = linksFrom(replaces).stream().map(Run::key).filter(Predicate.not(path::names));
+        // A key that goes back to the first one gives up those that have strayed from it.
+        String first = firstKeyOf(key, replaces);
+        Stream<String> inherited = linksFrom(replaces).stream()
+                .map(Run::key)
+                .filter(former -> !path.names(former) && (former.startsWith(first) || !key.startsWith(first)));
         return Stream.concat(Stream.of(key), inherited).filter(path::matchesKey).toList();
+    }
+
+    /** Of the run that this one corrects, through all earlier corrections. */
+    public String firstKeyOf(String key, @Nullable String replaces) {
+        List<Run> line = linksFrom(replaces);
+        return line.isEmpty() ? key : line.getLast().key();
+    }
+
+    /** The runs that replace another, oldest first. */
+    public List<Run> corrections() {
+        return matching("replacements", (_, any) -> any.profile().replaces() != null);
     }
 
     /** The runs that a reader sees, oldest first. */

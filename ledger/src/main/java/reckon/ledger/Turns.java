@@ -65,9 +65,7 @@ final class Turns {
         }
         for (Run other : others(run)) {
             if (other.state() == State.RUNNING && conflict(other, run).isPresent() && !couldStartNow(other)) {
-                book.begin(
-                        other.id(), book.execution(other.id()).orElseThrow().nextTurn(), Collections.emptySortedMap());
-                book.put(other.in(State.QUEUED, other.result()));
+                sendBack(other);
             }
         }
         book.undecided().stream()
@@ -77,6 +75,28 @@ final class Turns {
                         || conflict(run, earlier).isPresent())
                 .findFirst()
                 .ifPresent(passed -> book.put(passed.with(passed.terms().yielded())));
+    }
+
+    /** A run whose workers read claims that the change adopts or forgets is planned again. */
+    void requeueIfOutdatedBy(Runnable change) {
+        List<Run> running = Lists.filter(
+                book.undecided(), run -> run.state() == State.RUNNING && !run.isTrial() && !run.buildsClaims());
+        List<Optional<String>> before = Lists.map(running, this::claimsReadBy);
+        change.run();
+        for (int i = 0; i < running.size(); i++) {
+            if (!claimsReadBy(running.get(i)).equals(before.get(i))) {
+                sendBack(running.get(i));
+            }
+        }
+    }
+
+    private Optional<String> claimsReadBy(Run run) {
+        return book.published().indexes().versionFor(run.profile());
+    }
+
+    private void sendBack(Run running) {
+        book.begin(running.id(), book.execution(running.id()).orElseThrow().nextTurn(), Collections.emptySortedMap());
+        book.put(running.in(State.QUEUED, running.result()));
     }
 
     /** Then nothing is gained by sending it back, as for a writer whose tables a higher run has just pinned. */

@@ -25,7 +25,7 @@ import reckon.plan.index.KeyColumn;
 
 /**
  * Two pipelines with shared names bill the same days, and are edited between nights. Their operator adopts or skips
- * only what a refusal names. A night with an index must be refused exactly if its pipeline has billed that day.
+ * only what a refusal names, and now and then skips a night of the pipeline's own. A night with an index must be refused exactly if its pipeline has billed that day.
  */
 class EditedPipelinesTest {
     private static final int NIGHTS = 50;
@@ -35,14 +35,14 @@ class EditedPipelinesTest {
     private final List<String> story = new ArrayList<>();
     private final List<Amendment.Batch> amendments = new ArrayList<>();
     private final Map<String, Integer> dayOfRun = new TreeMap<>();
-    private final List<String> forgotten = new ArrayList<>();
+    private final List<String> unprotected = new ArrayList<>();
     private Scripted ledger = new Scripted("first");
 
     private record Pipeline(String name, List<String> tables, List<String> series, List<String> indexes) {
-        /** Without an index it keeps its names, since nothing else would tell that a run is its own. */
-        Pipeline edited(Random random) {
-            return switch (indexes.isEmpty() ? 0 : random.nextInt(4)) {
-                case 0, 1 -> new Pipeline(name, tables, series, edit(indexes, name + random.nextInt(4), random));
+        /** @param indexStem the same for both pipelines if they may come over to each other's indexes */
+        Pipeline edited(Random random, String indexStem) {
+            return switch (random.nextInt(4)) {
+                case 0, 1 -> new Pipeline(name, tables, series, edit(indexes, indexStem + random.nextInt(4), random));
                 case 2 -> new Pipeline(name, tables, edit(series, "S" + random.nextInt(4), random), indexes);
                 default -> new Pipeline(name, edit(tables, "t" + random.nextInt(4), random), series, indexes);
             };
@@ -65,37 +65,49 @@ class EditedPipelinesTest {
             return key.startsWith(name);
         }
 
+        Amendment.Scope scope(String pattern) {
+            return new Amendment.Scope(pattern, Lists.join(List.of("invoices"), tables), series, List.of(), indexes);
+        }
+
         RunProfile billing(int day) {
-            List<Claims> claims = Lists.map(indexes, index -> claims(index, day));
+            List<Claims> claims = Lists.map(indexes, index -> claims(index, name, day));
             IndexUse use = new IndexUse(claims, List.of(), series, List.of(), new Waivers(false, true));
             return new RunProfile(true, Lists.join(List.of("invoices"), tables), List.of(), null, null, use);
         }
     }
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seasons", 40));
+        return IntStream.range(0, Integer.getInteger("seasons", 44));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void noDayIsBilledTwiceOrLeftUnbilled(int seed) {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        // Two pipelines with one index are one pipeline, unless some name sets them apart.
+        boolean shareIndexes = seed % 2 == 1;
         Map<String, Pipeline> pipelines = new HashMap<>();
         for (int night = 0; night < NIGHTS; night++) {
             String name = random.nextBoolean() ? "freight" : "fees";
             Pipeline last = pipelines.getOrDefault(name, new Pipeline(name, List.of(), List.of("S0"), List.of()));
-            Pipeline pipeline = random.nextInt(3) == 0 ? last.edited(random) : last;
+            Pipeline edited = last;
+            while (random.nextInt(5) < 2) {
+                edited = edited.edited(random, shareIndexes ? "shared" : name);
+            }
+            Pipeline pipeline = shareIndexes
+                    ? new Pipeline(name, Lists.join(edited.tables, List.of(name)), edited.series, edited.indexes)
+                    : edited;
             String key = name + "-" + night;
             int day = random.nextInt(3) == 0 ? random.nextInt(night + 1) : night;
             story.add(key + " bills " + day + " with " + pipeline);
 
-            String refusal = admitAsAdvised(key, pipeline, day);
+            String refusal = admitAsAdvised(key, pipeline, day, random);
             if (!pipeline.indexes.isEmpty()) {
                 check(pipeline, day, refusal);
             }
             if (refusal.isEmpty() && end(key, pipeline, random.nextInt(12) == 0)) {
                 dayOfRun.put(key, day);
-                pipelines.put(name, pipeline);
+                pipelines.put(name, edited);
             }
             switch (random.nextInt(15)) {
                 case 0 -> recover();
@@ -116,13 +128,13 @@ class EditedPipelinesTest {
                 .toList();
         if (earlier.isEmpty()) {
             assertThat(refusal).as(() -> String.join("\n", story)).isEmpty();
-        } else if (!forgotten.containsAll(earlier)) {
+        } else if (!unprotected.containsAll(earlier)) {
             assertThat(refusal).as(() -> String.join("\n", story)).contains("already claimed");
         }
     }
 
     /** Returns the refusal that no advice has mended, or nothing. */
-    private String admitAsAdvised(String key, Pipeline pipeline, int day) {
+    private String admitAsAdvised(String key, Pipeline pipeline, int day, Random random) {
         for (int tries = 0; ; tries++) {
             Reply reply = ledger.apply(ledger.admission(key, key, !pipeline.series.isEmpty(), pipeline.billing(day)));
             String refusal = reply instanceof Reply.Refused refused ? refused.message() : "";
@@ -138,13 +150,21 @@ class EditedPipelinesTest {
             }
             story.add("  names " + named);
             for (String run : named) {
-                amend(
-                        pipeline.owns(run) && refusal.contains("have no claims")
-                                ? Lists.map(
-                                        pipeline.indexes,
-                                        index -> new Amendment.Adopted(
-                                                run, claims(index, dayOfRun.getOrDefault(run, -1))))
-                                : indexes().skipsOf(ledger.run(run), pipeline.indexes));
+                if (!pipeline.owns(run)) {
+                    String pattern = random.nextBoolean() ? run.replaceFirst("\\d+", "*") : null;
+                    amend(indexes().skipsOf(ledger.run(run), pipeline.scope(pattern)));
+                } else if (refusal.contains("have no claims") && random.nextInt(8) > 0) {
+                    int billed = dayOfRun.getOrDefault(run, -1);
+                    amend(Lists.map(
+                            pipeline.indexes,
+                            index -> new Amendment.Adopted(run, claims(index, pipeline.name, billed))));
+                } else {
+                    List<Amendment> skips = indexes().skipsOf(ledger.run(run), pipeline.scope(null));
+                    if (skips.stream().anyMatch(Amendment.Skipped.class::isInstance)) {
+                        unprotected.add(run);
+                    }
+                    amend(skips);
+                }
             }
         }
     }
@@ -170,7 +190,7 @@ class EditedPipelinesTest {
 
     private void forget(String run) {
         story.add("forget " + run);
-        forgotten.add(run);
+        unprotected.add(run);
         amend(Lists.map(indexes().heldBy(ledger.run(run)), claims -> new Amendment.Forgotten(run, claims.index())));
     }
 
@@ -194,7 +214,8 @@ class EditedPipelinesTest {
         return ledger.view().published().indexes();
     }
 
-    private static Claims claims(String index, int day) {
-        return new Claims(index, List.of(new KeyColumn("day", Type.VARCHAR)), List.of(List.of("" + day)), null, 1);
+    private static Claims claims(String index, String pipeline, int day) {
+        return new Claims(
+                index, List.of(new KeyColumn("day", Type.VARCHAR)), List.of(List.of(pipeline + " " + day)), null, 1);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Run.State;
 import reckon.plan.Lists;
@@ -102,11 +103,13 @@ class IndexRulesTest {
     }
 
     @Test
-    void oneExceptionLetsTwoPipelinesShareASeriesForGoodButNotReplaceEachOther() {
+    void oneExceptionEachLetsTwoPipelinesShareASeriesForGoodButNotReplaceEachOther() {
         bill("monday", declares(day("1")));
         refuse(declares(IDS), "--skip");
         skipAll("ids");
         bill("january", declares(IDS));
+        refuse(declares(day("2")), "--run january");
+        skipAll("days");
         bill("tuesday", declares(day("2")));
         bill("february", declares(IDS));
         refuse(declares(day("2")), "by 'tuesday'");
@@ -153,12 +156,14 @@ class IndexRulesTest {
     }
 
     @Test
-    void theCommitRefusesARunWhoseWorkersComparedWithOtherClaims() {
+    void aRunWhoseWorkersComparedWithOtherClaimsRunsAgain() {
         bill("old", declares());
         skipAll("ids");
         admit("tonight", declares(IDS));
         amend(List.of(new Amendment.Adopted("old", IDS.writtenAs(filesOf("old")))));
-        ledger.assertRefused(commit("tonight"), "while it ran");
+        ledger.assertRefused(commit("tonight"), "QUEUED");
+        ledger.replan("tonight");
+        publish("tonight");
     }
 
     @Test
@@ -190,6 +195,8 @@ class IndexRulesTest {
         assertThat(history.standing()).extracting(IndexHistory.Held::run).containsExactly("sunday", "tuesday");
         assertThat(history.replaced().claims()).isEqualTo(IDS.writtenAs(filesOf("fix")));
         assertThat(history.later()).containsExactly("tuesday");
+        assertThat(indexes().earlierThan("fix", List.of("sunday", "monday", "tuesday", "fix")))
+                .containsExactly("sunday");
     }
 
     @Test
@@ -216,7 +223,8 @@ class IndexRulesTest {
         ledger.apply(new Command.Amend(List.of(forgotten, adopted, adopted), null));
         assertThat(ledger.view().amendments()).containsExactly(adopted, forgotten);
         assertThat(indexes().heldBy(ledger.run("old"))).isEmpty();
-        var skipped = new Amendment.Batch(2, 4, indexes().skipsOf(ledger.run("old"), List.of("days")));
+        var skipped =
+                new Amendment.Batch(2, 4, indexes().skipsOf(ledger.run("old"), scopeOf(declares(day("1")), null)));
         ledger.apply(new Command.Amend(List.of(skipped), null));
         bill("again", declares(day("1")));
     }
@@ -303,14 +311,60 @@ class IndexRulesTest {
     }
 
     @Test
-    void oneSkipHoldsForTheLaterRunsOfAnotherPipeline() {
-        List<String> fees = List.of("invoices", "fees");
-        bill("fees-1", pipeline(fees, "INV", IDS));
-        skipAll("days", "ids");
+    void aPatternSkipsTheLaterRunsOfAnotherPipeline() {
+        RunProfile fees = pipeline(List.of("invoices", "fees"), "INV", IDS);
+        bill("fees-1", fees);
+        skip("fees-1", declares(day("1"), IDS), "fees-*");
         bill("monday", declares(day("1"), IDS));
-        skipAll("ids");
-        bill("fees-2", pipeline(fees, "INV", IDS));
+        skip("monday", fees, null);
+        bill("fees-2", fees);
         bill("tuesday", declares(day("2"), IDS));
+        bill("wednesday", fees);
+        refuse(declares(day("3"), IDS), "1 run(s)", "--run wednesday");
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"night-*", "*"})
+    void aSkipOfItsOwnOldNightDoesNotCoverAReturnToTheOldFile(String pattern) {
+        RunProfile old = pipeline(List.of("invoices", "summary"), "OLD");
+        ledger.publish("night-1", old);
+        skip("night-1", declares(day("2")), pattern);
+        bill("night-2", declares(day("2")));
+        ledger.publish("night-3", old);
+        refuse(declares(day("3")), "1 run(s)", "--run night-3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lines", "lines,other"})
+    void oneCommonTableNamesANightBetween(String tables) {
+        List<String> own = List.of("lines", "invoices");
+        bill("monday", pipeline(own, "INV", day("1")));
+        ledger.publish("tuesday", pipeline(List.of(tables.split(",", -1)), "OTHER"));
+        refuse(pipeline(own, "INV", day("2")), "--run tuesday");
+    }
+
+    @Test
+    void aRegionThatSwitchesToItsNeighboursIndexNeedsAllItsNightsInIt() {
+        List<String> tables = List.of("invoices");
+        bill("north-1", declares(day("1")));
+        skip("north-1", pipeline(tables, "SOUTH", IDS), "north-*");
+        for (int night = 1; night <= 3; night++) {
+            ledger.publish("south-" + night, pipeline(tables, "SOUTH", IDS));
+            skip("south-1", declares(day("1")), "south-*");
+            bill("north-1" + night, declares(day("1" + night)));
+        }
+        refuse(pipeline(tables, "SOUTH", day("4")), "--run south-1 --run south-2 --run south-3");
+    }
+
+    @Test
+    void pipelinesThatAnEarlierReleaseLetRunSideBySideGoOn() {
+        List<String> fees = List.of("invoices", "fees");
+        bill("monday", declares(day("1")));
+        amend(List.of(new Amendment.Skipped("monday", "ids")));
+        ledger.publish("fees-1", pipeline(fees, "FEE", IDS));
+        bill("tuesday", declares(day("2")));
+        ledger.publish("fees-2", pipeline(fees, "FEE", IDS));
     }
 
     @ParameterizedTest
@@ -320,16 +374,16 @@ class IndexRulesTest {
         List<String> fees = List.of(tables.split(",", -1));
         bill("monday", pipeline(freight, "INV", day("1")));
         ledger.publish("fees-1", pipeline(fees, "FEE"));
-        skipAll("days");
+        skip("fees-1", pipeline(freight, "INV", day("2")), "fees-*");
         ledger.publish("fees-2", pipeline(fees, "FEE"));
         bill("tuesday", pipeline(freight, "INV", day("2")));
-        refuse(pipeline(fees, "FEE", day("3")), "--run fees-2");
+        refuse(pipeline(fees, "FEE", day("3")), "--run fees-1 --run fees-2");
     }
 
     @Test
     void aNightUnderAMisspeltIndexIsNamedOnceThatIsMended() {
         bill("monday", declares(day("1")));
-        skipAll("dais");
+        skip("monday", declares(constant("dais", "day", "2")), "*day");
         bill("tuesday", declares(constant("dais", "day", "2")));
         refuse(declares(day("2")), "--run tuesday");
     }
@@ -344,8 +398,9 @@ class IndexRulesTest {
     void aRegionWithAnIndexOfItsOwnNeedsItsNightsInOneThatItJoins() {
         List<String> tables = List.of("invoices");
         bill("north-1", declares(day("1")));
-        amend(indexes().skipsOf(ledger.run("north-1"), List.of("south")));
+        skip("north-1", pipeline(tables, "SOUTH", constant("south", "day", "1")), null);
         ledger.publish("south-1", pipeline(tables, "SOUTH", constant("south", "day", "1")));
+        skip("south-1", declares(day("2")), null);
         bill("north-2", declares(day("2")));
         refuse(pipeline(tables, "SOUTH", day("3"), constant("south", "day", "2")), "--run south-1");
     }
@@ -384,7 +439,17 @@ class IndexRulesTest {
     }
 
     private void skipAll(String... own) {
-        ledger.view().published().all().forEach(run -> amend(indexes().skipsOf(run, List.of(own))));
+        var scope = new Amendment.Scope(null, List.of("invoices"), List.of("INV"), List.of(), List.of(own));
+        ledger.view().published().all().forEach(run -> amend(indexes().skipsOf(run, scope)));
+    }
+
+    private void skip(String key, RunProfile pipeline, String pattern) {
+        amend(indexes().skipsOf(ledger.run(key), scopeOf(pipeline, pattern)));
+    }
+
+    private static Amendment.Scope scopeOf(RunProfile pipeline, String pattern) {
+        IndexUse use = pipeline.use();
+        return new Amendment.Scope(pattern, pipeline.tables(), use.series(), use.seriesPrefixes(), use.declared());
     }
 
     private Indexes indexes() {

@@ -141,7 +141,7 @@ class LongHistoryBookTest {
                     indexes.history(index, null, null),
                     indexes.history(index, null, "night-3"),
                     indexes.entriesOf(index),
-                    indexes.withoutEntry(index),
+                    indexes.neverClaiming(index),
                     Set.copyOf(indexes.foldersOf(index, List.of("night-3", "night-99")))));
         }
         return answers;

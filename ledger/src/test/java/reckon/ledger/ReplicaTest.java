@@ -195,7 +195,9 @@ class ReplicaTest {
                 .containsExactly("adopted [[2027-01-01]]", "fix [[2027-01-04]]");
         assertThat(indexes.history("ids", null, "fix").replaced().claims().folder())
                 .isEqualTo("ids/id=4593889088484036785");
-        assertThat(indexes.skipsOf(fromSnapshot.view().run("adopted").orElseThrow(), List.of("ids")))
+        assertThat(indexes.skipsOf(
+                        fromSnapshot.view().run("adopted").orElseThrow(),
+                        new Amendment.Scope(null, List.of(), List.of(), List.of(), List.of("ids"))))
                 .doesNotContain(new Amendment.Exempted(List.of("days"), "ids"));
     }
 

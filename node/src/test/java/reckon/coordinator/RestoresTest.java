@@ -150,7 +150,7 @@ class RestoresTest {
     }
 
     @Test
-    void aRunThatStartedWhileItsClaimsWereBeingForgottenIsRefused() throws Exception {
+    void aRunThatStartedWhileItsClaimsWereBeingForgottenIsPlannedAgain() throws Exception {
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), folder())) {
             publish(keeper, commit(keeper, folder(), "monday", 1_000));
             admit(keeper, "tuesday", 2_000, PROFILE);
@@ -158,7 +158,7 @@ class RestoresTest {
 
             assertThat(keeper.custody.amend(List.of(new Amendment.Forgotten("monday", "ids"))))
                     .isTrue();
-            assertThat(keeper.run("tuesday").result().refused()).isTrue();
+            assertThat(keeper.run("tuesday").state()).isEqualTo(Run.State.QUEUED);
         }
     }
 

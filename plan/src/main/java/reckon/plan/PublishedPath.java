@@ -102,6 +102,12 @@ public final class PublishedPath {
         return !key.contains("*") && any(reading -> reading.key.text.equals(key));
     }
 
+    /** Likewise, but characters may stand in brackets, as those of wildcards must. */
+    public boolean singlesOut(String key) {
+        return names(key)
+                || any(reading -> reading.key.text.replaceAll("\\[(.)]", "$1").equals(key));
+    }
+
     /** Those that it {@link #names}. */
     public List<String> namedKeys() {
         return Lists.filter(Lists.map(readings, reading -> reading.key.text), this::names);

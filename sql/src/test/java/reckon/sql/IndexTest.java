@@ -164,12 +164,23 @@ class IndexTest {
             SELECT [a] AS k FROM billed                                         | make a column of each part
             SELECT INTERVAL 1 DAY AS k                                          | epoch_us
             SELECT 'a' COLLATE nocase AS k                                      | a collation
+            SELECT concat(a, now()) AS k FROM billed                             | the instant of the run
+            SELECT a + epoch_us(t) AS k FROM (SELECT a, localtimestamp AS t FROM billed) | the instant of the run
+            SELECT a + row_number() OVER (ORDER BY random()) AS k FROM billed   | a random order
             SELECT uuid() AS k                                                  | next_number, random or uuid
             SELECT max(CAST(random() * 9 AS INTEGER)) AS k FROM billed          | next_number, random or uuid
             SELECT concat('N', next_number('S', row_number() OVER (ORDER BY a))) AS k FROM billed UNION SELECT 'x' | next_number, random
             """)
     void keysThatCannotBeComparedAcrossRunsAreRefused(String query, String cause) {
         assertThatThrownBy(() -> bind(onQuery(query), "UTC")).hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current_date", "date_trunc('month', now())", "strftime(now(), '%Y-%m')"})
+    void theRunsPeriodMayBeAKey(String period) {
+        assertThat(bind(onQuery("SELECT a || " + period + " AS k FROM billed"), "UTC")
+                        .indexes())
+                .hasSize(1);
     }
 
     private static String onQuery(String query) {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.faults.Wait;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Installation;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Logbook;
@@ -97,9 +96,7 @@ class UpgradeTest {
     private void keysAndNightsStayUsed(RunningCluster cluster) throws IOException {
         assertThat(table(night(cluster, "night-2", 2).expect(0).json(), "invoices"))
                 .containsExactly("4,0,4000.0", "5,1,4000.0", "6,2,4000.0");
-        JsonNode report = cluster.run("report", sql("report"), "--time-zone", "Asia/Tokyo")
-                .expect(0)
-                .json();
+        JsonNode report = cluster.call("output", "report").expect(0).json();
         assertThat(table(report, "report")).containsExactly("21,6000");
         assertThat(night(cluster, "night-2", 4).expect(2).err()).contains("night-2");
         assertThat(night(cluster, "again-2", 2).expect(2).err()).contains("CREATE UNIQUE INDEX");
@@ -145,11 +142,10 @@ class UpgradeTest {
     }
 
     private void whatThatReleaseDidNotRecordCannotBeKnown(RunningCluster cluster) throws IOException {
-        int otherZone = cluster.run("report", sql("report"), "--time-zone", "Europe/Berlin")
-                .exitCode();
-        ExpectedToFail.because(
-                "a key of 0.2.0 that is repeated in another time zone returns the old result",
-                () -> assertThat(otherZone).isEqualTo(2));
+        assertThat(cluster.run("report", sql("report"), "--time-zone", "Europe/Berlin")
+                        .expect(2)
+                        .err())
+                .contains("did not record the time zone", "reckon output 'report'");
     }
 
     private void seriesGoOn(RunningCluster cluster) throws IOException {

@@ -84,6 +84,39 @@ class RefusedWritesTest {
     }
 
     @Test
+    void aNightIsAdoptedOnAStoreThatForbidsDeletion() throws IOException {
+        AtomicBoolean forbids = new AtomicBoolean();
+        AtomicBoolean hasDenied = new AtomicBoolean();
+        try (FaultyProxy door = new FaultyProxy("127.0.0.1", LocalS3.shared().endpoint(), (_, line) -> {
+                    boolean denies = forbids.get() && line.matches("DELETE .*|POST \\S*\\?delete.*");
+                    hasDenied.compareAndSet(false, denies);
+                    return denies ? Fault.DENY : Fault.NONE;
+                });
+                Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
+            cluster.startWorker("w0", List.of(), through(door));
+            cluster.submit("old", "CREATE TABLE bills AS SELECT 'again-a' AS item FROM range(40)", Map.of());
+            cluster.awaitEnd("old");
+            forbids.set(true);
+            Object pipeline = Map.of("sql", Outpost.BILL, "input", "");
+            cluster.client()
+                    .post(
+                            "/v1/indexes/adopt",
+                            Map.of(
+                                    "pipeline",
+                                    pipeline,
+                                    "runs",
+                                    List.of("old"),
+                                    "from",
+                                    "SELECT DISTINCT item FROM bills"));
+
+            Wait.until("a deletion is denied", hasDenied::get);
+            assertThat(cluster.bill("monday", "INV")).isEqualTo(1);
+            cluster.submit("again", "INV");
+            assertThat(cluster.awaitEnd("again").path("error").asString()).contains("(again-a) by 'old'");
+        }
+    }
+
+    @Test
     void aRefusalThatPassesFailsNoRun() throws IOException {
         AtomicReference<String> next = new AtomicReference<>("");
         AtomicBoolean deniesVersions = new AtomicBoolean();

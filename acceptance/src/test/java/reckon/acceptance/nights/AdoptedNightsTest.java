@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.known.ExpectedToFail;
 
 /** A run that declared no index gets claims only on an operator's word, and only those of what it billed. */
@@ -149,25 +151,52 @@ class AdoptedNightsTest {
     }
 
     @Test
-    void aMonthInWordsIsNotCompared() {
-        office.publish("31-jan", LINES);
-        boolean refused = office.submit("1-feb", LINES, "replaces", office.key("31-jan"))
-                .path("refused")
-                .asBoolean(false);
+    void aNightWithoutItsIndexItsSeriesAndATableStopsTheNext() {
+        String night = LINES + ON_IDS + "CREATE TABLE $own_invoice AS SELECT next_number('$own', 1) AS no;";
+        office.publish("monday", night);
+        deliver(3, 6);
+        office.publish("first", LINES);
+        assertThat(office.refusal("second", night)).contains("--run " + office.key("first"));
+        office.adoptRuns(night, "first").expect(0);
+        office.assertClaimed(night);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'%s'", "'%s' || customer"})
+    void aRegionThatSwitchesToItsNeighboursIndexNeedsItsNightsThoughTheNeighbourSkippedThem(String series) {
+        String sql = LINES + "CREATE TABLE $own_invoice AS SELECT next_number(" + series
+                + ", row_number() OVER (ORDER BY id)) AS no FROM $own_lines;";
+        String north = sql.formatted("$own-N") + ON_IDS;
+        String switched = sql.formatted("$own-S") + ON_IDS;
+        String south = switched.replace("INDEX $own", "INDEX $own_south");
+        office.publish("first", south);
+        office.adoptRuns(north, "fir*", "--skip").expect(0);
+        deliver(10, 13);
+        office.publish("north", north);
+
+        deliver(0, 3);
+        assertThat(office.refusal("second", switched)).contains("--run " + office.key("first"));
+        office.adoptRuns(switched, "first").expect(0);
+        office.assertClaimed(switched);
+    }
+
+    @Test
+    void aTwinThatTakesItsNeighboursIndexPassesForIt() {
+        office.publish("south-1", LINES + ON_IDS.replace("INDEX $own", "INDEX $own_south"));
+        office.adoptRuns(LINES + ON_IDS, "south-1", "--skip").expect(0);
+        boolean refused =
+                office.submit("south-2", LINES + ON_IDS).path("refused").asBoolean(false);
         ExpectedToFail.because(
-                "a correction stands in two months that its keys spell in words",
+                "its SQL is now that for which its night was skipped",
                 () -> assertThat(refused).isTrue());
     }
 
     @Test
-    void aNightWithoutItsIndexItsSeriesAndATableIsNotRecognised() {
-        String night = LINES + ON_IDS + "CREATE TABLE $own_invoice AS SELECT next_number('$own', 1) AS no;";
-        office.publish("monday", night);
-        deliver(3, 6);
-        office.publish("tuesday", LINES);
-        boolean refused = office.submit("tuesday-b", night).path("refused").asBoolean(false);
+    void aPipelineWithNeitherNumbersNorAnIndexIsUnguarded() {
+        office.publish("first", LINES);
+        boolean refused = office.submit("second", LINES).path("refused").asBoolean(false);
         ExpectedToFail.because(
-                "a night that lost more than its index is billed again",
+                "a report that is run again looks the same",
                 () -> assertThat(refused).isTrue());
     }
 

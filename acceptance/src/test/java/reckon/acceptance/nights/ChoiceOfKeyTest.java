@@ -94,7 +94,7 @@ class ChoiceOfKeyTest {
         String byDay = Claim.DAY.billing(lines).replace("'$own'", "'$own-by-day'");
         office.write("rates.parquet", rates.formatted(0));
         office.publish("first", Claim.IDS.billing(lines), on(4));
-        office.adoptRuns(byDay, "first", "--skip").expect(0);
+        office.adoptRuns(byDay, "fir*", "--skip").expect(0);
         office.publish("monday", byDay, on(4));
         office.write("rates.parquet", rates.formatted(4000));
         office.assertClaimed(Claim.IDS.billing(lines), on(5));

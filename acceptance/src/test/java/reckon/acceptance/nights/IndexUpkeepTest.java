@@ -14,6 +14,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,9 @@ class IndexUpkeepTest {
             CREATE TABLE $own_total AS SELECT sum(id) AS amount FROM $own_billed;
             """;
     private static final String IDS = "CREATE TABLE $own_billed AS FROM 'in*.parquet';";
+
+    private static final String ENDLESS =
+            "CREATE TABLE $own_slow AS SELECT max(hash(range)) AS n FROM range(1000000000000000);";
 
     private final Office office;
 
@@ -84,6 +89,157 @@ class IndexUpkeepTest {
             night.join();
         }
         office.call(forget).expect(0);
+    }
+
+    @Test
+    void anAdoptionThatWaitsHoldsUpNoOther() {
+        String fees = (IDS + INDEX).replace("$own", "$own_fees");
+        office.publish("freight", IDS);
+        office.publish("first", IDS.replace("$own", "$own_fees"));
+        var correction = CompletableFuture.supplyAsync(
+                () -> office.submit("freight-b", IDS + ENDLESS, "replaces", office.key("freight")),
+                Thread.ofVirtual()::start);
+        CompletableFuture<Reckon.Result> waiting;
+        try {
+            await(office.key("freight-b"), "state", "running");
+            waiting = CompletableFuture.supplyAsync(
+                    () -> office.adoptRuns(IDS + INDEX, "freight"), Thread.ofVirtual()::start);
+            Wait.until(
+                    "the adoption waits for the correction",
+                    () -> office.call(List.of("status", "--json"))
+                            .json()
+                            .path("runs")
+                            .valueStream()
+                            .anyMatch(
+                                    run -> run.path("waiting_for").asString("").contains(office.key("freight-b"))));
+
+            office.adoptRuns(fees, "first").expect(0);
+            office.assertClaimed(fees);
+            assertThat(waiting).isNotDone();
+        } finally {
+            office.call(List.of("cancel", office.key("freight-b")));
+            correction.join();
+        }
+        waiting.join().expect(0);
+        assertThat(office.refusal("again", IDS + INDEX)).contains("by '" + office.key("freight") + "'");
+    }
+
+    @Test
+    void twoAdoptionsIntoOneIndexAtOnceBothCountAndFindTheirCommonKeys() {
+        office.publish("first", IDS);
+        office.publish("twice", IDS);
+        List<String> answers = Stream.of("first", "twice")
+                .gather(Gatherers.mapConcurrent(
+                        2, name -> office.adoptRuns(IDS + INDEX, name).expect(0).out()))
+                .toList();
+
+        assertThat(String.join("", answers)).contains("3 key(s)", "more than once");
+        assertThat(office.refusal("second", IDS + INDEX))
+                .contains("already claimed", office.key("first"), office.key("twice"));
+    }
+
+    @Test
+    void aNightStartsAgainWithTheClaimsThatAreAdoptedWhileItRuns() {
+        // It ends only once id 0 is left out.
+        String night = IDS.replace(";", " ANTI JOIN claimed('$own') USING (id);") + INDEX + """
+                CREATE TABLE $own_slow AS WITH RECURSIVE r(n) AS (
+                    SELECT min(id) FROM $own_billed UNION ALL SELECT n FROM r WHERE n = 0) SELECT max(n) AS n FROM r;""";
+        office.publish("first", IDS);
+        office.adoptRuns(night, "first", "--skip").expect(0);
+        office.write("in.parquet", "FROM range(4) t(id)");
+        var second = CompletableFuture.supplyAsync(() -> office.submit("second", night), Thread.ofVirtual()::start);
+        try {
+            await(office.key("second"), "state", "running");
+            office.adoptRuns(night, "first").expect(0);
+            await(office.key("second"), "state", "published");
+        } finally {
+            office.call(List.of("cancel", office.key("second")));
+        }
+        assertThat(RunningCluster.table(second.join(), "*_billed")).containsExactly("3");
+    }
+
+    @Test
+    void aReaderOfClaimsWaitsForTheIndexsFirstRun() {
+        var first = CompletableFuture.supplyAsync(
+                () -> office.submit("first", IDS + INDEX + ENDLESS), Thread.ofVirtual()::start);
+        CompletableFuture<?> reader = first;
+        try {
+            await(office.key("first"), "state", "running");
+            reader = CompletableFuture.supplyAsync(
+                    () -> office.submit("reader", "CREATE TABLE $own_seen AS FROM claimed('$own')"),
+                    Thread.ofVirtual()::start);
+            Wait.until(
+                    "the reader is admitted or refused",
+                    () -> office.status(office.key("reader"))
+                            .filter(run -> run.has("run_id"))
+                            .isPresent());
+            assertThat(office.status(office.key("reader"))
+                            .orElseThrow()
+                            .path("state")
+                            .asString())
+                    .isEqualTo("queued");
+        } finally {
+            office.call(List.of("cancel", office.key("first")));
+            first.join();
+            reader.join();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id::HUGEINT",
+                "id::UHUGEINT",
+                "make_timestamp(id * 1000000)::TIMESTAMP_S",
+                "make_timestamp(id * 1000)::TIMESTAMP_MS"
+            })
+    void aKeyThatIsPublishedInAnotherTypeIsAdopted(String key) {
+        String sql = "CREATE TABLE $own_billed AS FROM (SELECT %s AS id, id AS n FROM 'in.parquet') ".formatted(key);
+        String unbilled = sql + "ANTI JOIN claimed('$own') USING (id);" + INDEX;
+        office.publish("first", sql);
+        office.adoptRuns(unbilled, "first").expect(0);
+        office.assertClaimed(sql + ";" + INDEX);
+        for (int last = 3; last <= 4; last++) {
+            office.write("in.parquet", "FROM range(%d) t(id)".formatted(last + 1));
+            assertThat(RunningCluster.table(office.publish("to-" + last, unbilled), "*_billed"))
+                    .singleElement()
+                    .asString()
+                    .endsWith("," + last);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\b", "..", ".", "fix[1]/"})
+    void aCorrectionIsAdoptedWhateverItsKey(String key) throws IOException {
+        office.publish("wrong", IDS);
+        office.publish("", IDS, "key", key, "replaces", office.key("wrong"));
+        office.call(List.of("index", "adopt", office.file(IDS + INDEX), "--run", key))
+                .expect(0);
+        assertThat(office.refusal("second", IDS + INDEX)).contains("by '" + key + "'");
+    }
+
+    @Test
+    void aNightThatReadsItsPredecessorsIsRebuiltAsItSawThem() throws IOException {
+        String sql = """
+                CREATE TEMP TABLE $own_billed AS FROM 'in.parquet'
+                WHERE id > (SELECT coalesce(max(last), -1) FROM read_parquet('published/$own-*/$own_upto/*.parquet', columns = {last: 'BIGINT'}));
+                CREATE TABLE $own_upto AS SELECT max(id) AS last, count(*) AS n FROM $own_billed;
+                """;
+        for (int end : List.of(3, 5, 9, 5)) {
+            office.write("in.parquet", "FROM range(%d) t(id)".formatted(end));
+            office.publish("to-" + end, sql);
+        }
+        office.adopt(sql + INDEX, "--run=$own-to-5").expect(0);
+        assertThat(office.call(List.of("index", "list", "$own")).out()).contains("to-5: adopted, 2 key(s)");
+
+        office.write("in.parquet", "FROM range(3) t(id)");
+
+        office.retire("to-3");
+        office.write("in.parquet", "FROM range(5) t(id)");
+        assertThat(office.adopt(sql + INDEX, "--run=$own-to-5", "--unverified")
+                        .expect(2)
+                        .err())
+                .contains("gone since");
     }
 
     @Test
@@ -160,6 +316,17 @@ class IndexUpkeepTest {
         office.adopt(sql, "--run", office.key("second")).expect(0);
 
         assertThat(office.call(List.of("index", "list", "$own")).out()).contains("second: adopted, 2 key(s)");
+    }
+
+    @Test
+    void aRandomSampleIsNotDrawnAgain() throws IOException {
+        String sql = NO_IDS.replace("'in*.parquet'", "'in*.parquet' ORDER BY random() LIMIT 1")
+                .replace("sum(", "count(");
+        office.publish("first", sql);
+        assertThat(office.adopt(sql + INDEX, "--run=$own-first", "--unverified")
+                        .expect(2)
+                        .err())
+                .contains("picked at random");
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,71 @@ class RebuiltClaimsTest {
                                     .json(),
                             "billed"))
                     .containsExactly("7", "8");
+        }
+    }
+
+    @Test
+    void soDoTheManualsNightsAndCreditsAroundACorrection(@TempDir Path folder) throws IOException {
+        String night =
+                Manual.blocks("docs/week.md", "sql").getFirst().replace("'*.csv'", "getvariable('run') || '.csv'");
+        String credit = Manual.blocks("docs/week.md", "sql").get(1);
+        File backup = folder.resolve("backup").toFile();
+        try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
+            for (var first :
+                    Map.of("mon", 1, "tue", 3, "tue-b", 3, "wed", 5, "thu", 6).entrySet()) {
+                cluster.writeInput(
+                        first.getKey() + ".csv",
+                        "SELECT i AS shipment, 'c' || i AS customer, DATE '2027-01-04' AS shipped, 10.00 AS amount FROM range(%d, %1$d + 3) t(i)"
+                                .formatted(first.getValue()));
+            }
+            cluster.run("night-mon", night, "--set=run=mon").expect(0);
+            Reckon.call("cluster", "stop", "--dir", cluster.dir()).expect(0);
+            FileUtils.copyDirectory(cluster.warehouse().toFile(), backup);
+            cluster.start();
+            cluster.run("night-tue", night, "--set=run=tue").expect(0);
+            cluster.run("night-wed", night, "--set=run=wed").expect(0);
+            cluster.run("night-tue-b", night, "--set=run=tue-b", "--replaces=night-tue")
+                    .expect(0);
+            cluster.run("credit", credit, "--set=wrong=night-mon").expect(0);
+            Reckon.call("cluster", "stop", "--dir", cluster.dir()).expect(0);
+            FileUtils.deleteDirectory(cluster.warehouse().toFile());
+            FileUtils.copyDirectory(backup, cluster.warehouse().toFile());
+            cluster.start();
+            cluster.call("coordinator", "recover", "--accept-loss").expect(0);
+
+            for (String lost : List.of("tue", "wed", "tue-b")) {
+                cluster.call(
+                                "index",
+                                "adopt",
+                                cluster.pipeline(night),
+                                "--input",
+                                cluster.input(),
+                                "--run=night-" + lost,
+                                "--set=run=" + lost)
+                        .expect(0);
+            }
+            cluster.call(
+                            "index",
+                            "adopt",
+                            cluster.pipeline(credit),
+                            "--input",
+                            cluster.input(),
+                            "--run=credit",
+                            "--set=wrong=night-mon")
+                    .expect(0);
+            List.of("night-wed", "night-tue-b")
+                    .forEach(lost -> cluster.call("retire", lost, "--forget").expect(0));
+
+            assertThat(table(
+                            cluster.run("night-thu", night, "--set=run=thu")
+                                    .expect(0)
+                                    .json(),
+                            "billed"))
+                    .containsExactly("8,c8,2027-01-04,10.00");
+            assertThat(cluster.run("credit-b", credit, "--set=wrong=night-mon")
+                            .expect(2)
+                            .err())
+                    .contains("by 'credit'");
         }
     }
 

@@ -126,6 +126,41 @@ class ReplacingTest {
     }
 
     @Test
+    void aCorrectionStandsInOneMonthThoughItsKeysSpellThemInWords() {
+        office.publish("31-jan", BY_IDS);
+        office.publish("fix-1-feb", BY_IDS, "replaces", office.key("31-jan"));
+        deliver(shipments(30_000, 100, 5));
+        office.publish("1-feb", BY_IDS);
+        assertThat(office.refusal("february", month("feb"))).contains(office.key("fix-1-feb"), "two places");
+        assertThat(office.call(List.of("namespace", "create", "$own", "$own-*-feb", "--json"))
+                        .out())
+                .contains("two places");
+        office.call(List.of("namespace", "drop", "$own")).expect(0);
+
+        deliver(MONDAY);
+        office.publish("31-jan-b", BY_IDS, "replaces", office.key("fix-1-feb"));
+        for (String month : List.of("jan", "feb")) {
+            assertThat(RunningCluster.table(office.publish(month + "-total", month(month)), "total"))
+                    .containsExactly("20");
+        }
+        assertThat(office.refusal("fix-2-feb", BY_IDS, "replaces", office.key("31-jan-b")))
+                .contains("is in use", "two places");
+    }
+
+    @Test
+    void aCorrectionIsRefusedUnderAKeyOfAnotherNamespace() {
+        office.publish("week-5", BY_IDS);
+        office.call(List.of("namespace", "create", "$own", "$own-week-6*")).expect(0);
+        String refusal = office.refusal("week-6-fix", BY_IDS, "replaces", office.key("week-5"));
+        office.call(List.of("namespace", "drop", "$own")).expect(0);
+        assertThat(refusal).contains("is in use", "two places");
+    }
+
+    private static String month(String name) {
+        return "CREATE TABLE total AS SELECT count(*) FROM 'published/$own-*-%s/invoices/*.parquet'".formatted(name);
+    }
+
+    @Test
     void aToolThatReadsTheWarehouseSeesACorrectedNightOnce() {
         String night = office.publish("night", BY_IDS).path("output").asString();
         office.publish("night-b", BY_IDS, "replaces", office.key("night"));

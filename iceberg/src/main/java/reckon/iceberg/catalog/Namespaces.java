@@ -7,9 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import reckon.plan.Lists;
 import reckon.plan.ReckonException;
-import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
 /**
@@ -20,24 +18,24 @@ public final class Namespaces {
     private final Warehouse warehouse;
     private final String address;
     private final Ledger ledger;
-    private final Records definitions;
+    private final Definitions definitions;
     private final Map<Namespace, HistoryLog> logs = new ConcurrentHashMap<>();
 
     public Namespaces(Warehouse warehouse, String address, Ledger ledger) {
         this.warehouse = warehouse;
         this.address = address;
         this.ledger = ledger;
-        definitions = warehouse.records().within("namespaces");
+        definitions = new Definitions(warehouse);
     }
 
     /** A repeat changes nothing. */
     public void create(String name, String pattern) {
         Namespace wanted = Namespace.of(name, pattern);
         ledger.requireOwnWarehouse();
-        if (definition(name).isEmpty()) {
-            var _ = definitions.create(name, Namespace.FORMAT.pack(wanted));
+        if (definitions.find(name).isEmpty()) {
+            var _ = definitions.records().create(name, Namespace.FORMAT.pack(wanted));
         }
-        definition(name).filter(found -> !found.pattern().equals(pattern)).ifPresent(other -> {
+        definitions.find(name).filter(found -> !found.pattern().equals(pattern)).ifPresent(other -> {
             throw new ReckonException(
                     USAGE,
                     "The namespace %s exists, with the pattern '%s'. Drop it first, or use another name."
@@ -49,8 +47,11 @@ public final class Namespaces {
     public Optional<String> identityOf(String name) {
         ledger.requireOwnWarehouse();
         return Namespace.isName(name)
-                ? definitions.parse(
-                        name, in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString())
+                ? definitions
+                        .records()
+                        .parse(
+                                name,
+                                in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString())
                 : Optional.empty();
     }
 
@@ -61,7 +62,7 @@ public final class Namespaces {
             return false;
         }
         Optional<HistoryLog> log = unlessDamaged(name);
-        definitions.delete(name);
+        definitions.records().delete(name);
         logs.keySet().removeIf(namespace -> namespace.name().equals(name));
         log.ifPresent(HistoryLog::deleteAll);
         return true;
@@ -100,20 +101,13 @@ public final class Namespaces {
     }
 
     List<String> names() {
-        return Lists.filter(definitions.names(""), Namespace::isName);
+        return definitions.names();
     }
 
     Optional<HistoryLog> find(String name) {
-        return definition(name)
+        return definitions
+                .find(name)
                 .map(namespace ->
                         logs.computeIfAbsent(namespace, _ -> new HistoryLog(namespace, warehouse, address, ledger)));
-    }
-
-    private Optional<Namespace> definition(String name) {
-        return Namespace.isName(name)
-                ? definitions.parse(
-                        name,
-                        in -> Namespace.FORMAT.unpack(in.readAllBytes(), Namespace.class, definitions.locationOf(name)))
-                : Optional.empty();
     }
 }

@@ -12,8 +12,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +51,6 @@ import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
-import reckon.plan.index.IndexHistory;
 import reckon.schedule.WorkerView;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -57,8 +58,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
-    /** By their keys, the runs that are building claims for a request, and what {@code claimed} shows to each. */
-    public final Map<String, Function<String, IndexHistory>> awaitedAdoptions = new ConcurrentHashMap<>();
+    /** By their keys, the runs that are building claims for a request, and what each is shown. */
+    public final Map<String, Consumer<PublishedView>> awaitedAdoptions = new ConcurrentHashMap<>();
 
     public final RunChecks checks;
 
@@ -364,9 +365,10 @@ public final class Admission {
                 .with(request, Instant.now(), viewOf(request), _ -> {}, scheduler, new Laps(), Planning::explain);
     }
 
-    public <T> T planWithoutClaims(PipelineRequest request, Instant now, Function<Planning, T> work) {
+    public <T> T planWithoutClaims(
+            PipelineRequest request, Instant now, UnaryOperator<PublishedView> scene, Function<Planning, T> work) {
         return services.planning()
-                .with(request, now, viewOf(request).withoutClaims(), _ -> {}, scheduler, new Laps(), work);
+                .with(request, now, scene.apply(viewOf(request).withoutClaims()), _ -> {}, scheduler, new Laps(), work);
     }
 
     private PublishedView viewOf(PipelineRequest request) {
@@ -384,7 +386,7 @@ public final class Admission {
                     services.warehouse(),
                     submission.keyAmong(published),
                     submission.request().replaces());
-            Optional.ofNullable(awaitedAdoptions.get(submission.key())).ifPresent(view::show);
+            Optional.ofNullable(awaitedAdoptions.get(submission.key())).ifPresent(scene -> scene.accept(view));
             if (submission.isComparison()) {
                 view.compare(new ComparedRuns(services));
             }
@@ -397,10 +399,12 @@ public final class Admission {
                     return prepared;
                 }
             } catch (ReckonException e) {
-                List<String> awaited = mayWait && e.kind() == ReckonException.Kind.USAGE
-                        ? view.awaitedFrom(openBeside(published, submission.key()))
+                List<Run> open = mayWait && e.kind() == ReckonException.Kind.USAGE
+                        ? openBeside(published, submission.key())
                         : List.of();
-                if (!awaited.isEmpty()) {
+                List<String> awaited = view.awaitedFrom(open);
+                if (!awaited.isEmpty()
+                        || Unplanned.onlyReadsOneOf(view.indexesAwaitedFrom(open), submission.request())) {
                     return new Prepared(Unplanned.command(submission, awaited), null);
                 }
                 if (retired(visibleRuns()) == retired(published)

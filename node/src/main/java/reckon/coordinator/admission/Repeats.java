@@ -1,11 +1,14 @@
 package reckon.coordinator.admission;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
+import reckon.coordinator.planning.StrayCorrections;
+import reckon.iceberg.catalog.Definitions;
 import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
@@ -13,7 +16,9 @@ import reckon.ledger.Replacements;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.Mounts;
+import reckon.plan.PublishedPath;
 import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
@@ -31,7 +36,23 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .map(_ -> RunDigest.ofFirstRelease(billing, versions.input()))
                 .orElse(""));
         requireTablesOfFormer(profile, published);
+        String key = submission.keyAmong(published);
+        if (profile.replaces() != null && key != null && published.find(key).isEmpty()) {
+            new StrayCorrections(published).requireInPlace(key, profile, readersIn(published));
+        }
         return profile;
+    }
+
+    private List<List<PublishedPath>> readersIn(PublishedRuns published) {
+        Stream<List<PublishedPath>> pipelines = published.all().stream()
+                .filter(published::stands)
+                .map(run -> run.profile().reads())
+                .distinct()
+                .map(globs -> Lists.map(globs, PublishedPath::new));
+        return Stream.concat(
+                        pipelines,
+                        new Definitions(services.warehouse()).paths().stream().map(List::of))
+                .toList();
     }
 
     /** The ledger does not know the tables of a run of stored format 1, but its manifest does. */
@@ -83,6 +104,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         }
         if (run.state().isCommitted() && run.profile().night() == null) {
             requireUntouchedSince(run);
+            requireNoUseOfZone(run);
         } else if (run.state().isCommitted()) {
             Optional<String> changed = versions.changedSince(run, billing.files());
             if (changed.isPresent()) {
@@ -104,6 +126,17 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                                             + " result. To correct that run, give a new key and --replaces '%1$s'.")
                                     .formatted(run.key(), path)));
                 });
+    }
+
+    /** Nor did it keep its time zone. */
+    private void requireNoUseOfZone(Run run) {
+        if (ZoneUse.isPossibleIn(billing.pipeline(), billing.request())) {
+            throw Majority.asMistake(new Refused(
+                    Reason.KEY_TAKEN,
+                    ("Key '%1$s' already has a run. Its release did not record the time zone, on which this pipeline may depend,"
+                                    + " so the request cannot be compared with it. `reckon output '%1$s'` gives its result.")
+                            .formatted(run.key())));
+        }
     }
 
     private Stream<Source> input() {

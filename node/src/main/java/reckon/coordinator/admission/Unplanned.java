@@ -11,9 +11,10 @@ import reckon.net.Sha256;
 import reckon.plan.Json;
 import reckon.plan.RunProfile;
 import reckon.plan.StoredFormat;
+import reckon.sql.index.Declarations;
 
 /**
- * A submission that cannot be bound yet, since an open run has still to publish the first of a table that it reads. It
+ * A submission that cannot be bound yet, since an open run has still to publish the first of a table or an index that it reads. It
  * takes its place in the queue as one that may read and write anything, and {@link Replanning} plans it at its turn.
  */
 public record Unplanned(PipelineRequest request) {
@@ -24,6 +25,15 @@ public record Unplanned(PipelineRequest request) {
 
     public static boolean is(Run run) {
         return run.isUnplanned();
+    }
+
+    /** It cannot know the columns of an index that it does not declare itself. */
+    static boolean onlyReadsOneOf(List<String> indexes, PipelineRequest request) {
+        return !indexes.isEmpty()
+                && !Declarations.of(request.file(), request.sql())
+                        .indexes()
+                        .keySet()
+                        .containsAll(indexes);
     }
 
     /** @param awaited the paths that it is known to read */

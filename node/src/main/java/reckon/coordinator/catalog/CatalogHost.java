@@ -13,6 +13,7 @@ import reckon.api.NotLeaderException;
 import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.planning.StrayCorrections;
 import reckon.iceberg.catalog.Ledger;
 import reckon.iceberg.catalog.NamespaceStatus;
 import reckon.iceberg.catalog.Namespaces;
@@ -80,6 +81,7 @@ public final class CatalogHost implements Ledger {
         var _ = services.changes().await(Majority.TIMEOUT, () -> publisher.isClosed() || hasNotedAllVisible());
         services.majority().requireTerm(term);
         PublishedRuns runs = published().only(run -> run.state() == Run.State.PUBLISHED);
+        new StrayCorrections(runs).requireNoneUnder(List.of(path), null);
         SequencedMap<String, String> shown = new LinkedHashMap<>();
         runs.all().stream().filter(run -> runs.shows(run, path, null)).forEach(run -> shown.put(run.id(), run.key()));
         return new Moment(shown, keptOf(runs));

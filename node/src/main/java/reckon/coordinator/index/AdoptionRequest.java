@@ -1,6 +1,7 @@
 package reckon.coordinator.index;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -84,18 +85,24 @@ final class AdoptionRequest {
                         .map(List::of)
                         .orElseGet(
                                 () -> Lists.filter(before.all(), run -> FilenameUtils.wildcardMatch(run.key(), name))),
-                run -> before.stands(run) && !run.buildsClaims());
+                run -> (before.stands(run) || isRebuiltByKey(run, name)) && !run.buildsClaims());
         require(!found.isEmpty(), "No standing run has the key '" + name + "'.");
         return found;
+    }
+
+    /** The nights between a run and its correction are rebuilt with that run's claims. */
+    private boolean isRebuiltByKey(Run run, String name) {
+        return !wish.skip()
+                && run.key().equals(name)
+                && !run.profile().use().claims().isEmpty();
     }
 
     Outcome perform() {
         RunProfile profile = profileOfText();
         if (wish.skip()) {
             builder.publisher()
-                    .amend(named.stream()
-                            .flatMap(run ->
-                                    before.indexes().skipsOf(run, profile.use().declared()).stream())
+                    .amend(wish.names().stream()
+                            .flatMap(name -> skipsOf(name).stream())
                             .filter(skip -> wish.index() == null || names.contains(skip.index()))
                             .distinct()
                             .toList());
@@ -112,6 +119,26 @@ final class AdoptionRequest {
                                     .formatted(failures.size()));
         }
         return outcomeFor(profile);
+    }
+
+    private List<Amendment> skipsOf(String name) {
+        var scope = new Amendment.Scope(
+                before.find(name).isPresent() ? null : name,
+                declared.tables(),
+                declared.series(),
+                declared.seriesPrefixes(),
+                List.copyOf(declared.indexes().keySet()));
+        before.find(name).stream()
+                .flatMap(run -> run.profile().use().declared().stream())
+                .filter(other -> !scope.indexes().contains(other)
+                        && Collections.disjoint(before.indexes().names(), names))
+                .map(
+                        "The pipeline with the index %s may now ask to skip this one's runs. A pattern of its keys in --run settles both sides."
+                                ::formatted)
+                .forEach(warnings::add);
+        return runsNamed(name).stream()
+                .flatMap(run -> before.indexes().skipsOf(run, scope).stream())
+                .toList();
     }
 
     private Outcome outcomeFor(RunProfile profile) {

@@ -9,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import reckon.api.ApiJson;
 import reckon.api.Caller;
@@ -21,9 +23,11 @@ import reckon.coordinator.Services;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.planning.Planning;
+import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
+import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.Column;
 import reckon.plan.Lists;
@@ -61,8 +65,9 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
      *
      * @param compared the tables that the keys' preamble compares, by position
      */
-    record Scene(Function<String, IndexHistory> claimed, List<String> compared) {
-        static final Scene NONE = new Scene(IndexHistory::empty, List.of());
+    record Scene(
+            Function<String, IndexHistory> claimed, UnaryOperator<PublishedView> published, List<String> compared) {
+        static final Scene NONE = new Scene(IndexHistory::empty, UnaryOperator.identity(), List.of());
     }
 
     Keys ofTables(Run run, String query) {
@@ -77,9 +82,12 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     }
 
     void adopt(Target target, Map<Keys, List<KeyColumn>> runs, PipelineRequest request, Scene scene) {
-        runs.entrySet().stream()
-                .gather(Gatherers.windowFixed(RUNS_AT_ONCE))
-                .forEach(batch -> buildAtOnce(target, batch, request, scene));
+        runs.entrySet().stream().gather(Gatherers.windowFixed(RUNS_AT_ONCE)).forEach(batch -> {
+            // Of two adoptions at once, the one that ends later must find the keys that they share.
+            if (!buildAtOnce(target, batch, request, scene)) {
+                var _ = buildAtOnce(target, batch, request, scene);
+            }
+        });
     }
 
     /** With the request's variables and zone, and with its input if the keys are computed from that. */
@@ -108,13 +116,16 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         return ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
     }
 
-    Pipeline bind(PipelineRequest request, Instant now) {
-        return admission.planWithoutClaims(request, now, Planning::pipeline);
+    Pipeline bind(PipelineRequest request, Instant now, UnaryOperator<PublishedView> published) {
+        return admission.planWithoutClaims(request, now, published, Planning::pipeline);
     }
 
     List<Column> columnsOf(Keys query, PipelineRequest request) {
         String sql = "CREATE TABLE %s AS %s".formatted(AdoptionSql.tableOf(0), query.query());
-        Pipeline bound = bind(requestFor(Amendment.Adopted.KEY_PREFIX, List.of(query), sql, request), Instant.now());
+        Pipeline bound = bind(
+                requestFor(Amendment.Adopted.KEY_PREFIX, List.of(query), sql, request),
+                Instant.now(),
+                UnaryOperator.identity());
         return Lists.filter(bound.steps(), step -> step.name().equals(AdoptionSql.tableOf(0)))
                 .getFirst()
                 .body()
@@ -136,16 +147,22 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         return columns;
     }
 
-    private void buildAtOnce(
+    /** Returns whether the keys were compared with all runs that have claims now. */
+    private boolean buildAtOnce(
             Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request, Scene scene) {
         String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
         List<Keys> queries = Lists.map(runs, Map.Entry::getKey);
+        List<String> keys = Lists.map(queries, Keys::run);
+        List<IndexHistory.Held> standing = standingBeside(target.index, keys);
         // Lost claims are compared when they are built again. Waiting for them would leave two lost nights no way on.
-        List<IndexHistory.Held> whole = Lists.filter(
-                standingBeside(target.index, Lists.map(queries, Keys::run)),
-                held -> admission.checks.areWhole(held.run(), held.claims()));
+        List<IndexHistory.Held> whole =
+                Lists.filter(standing, held -> admission.checks.areWhole(held.run(), held.claims()));
         IndexHistory others = new IndexHistory(key, runs.getFirst().getValue(), whole, null, List.of());
-        admission.awaitedAdoptions.put(key, name -> name.equals(key) ? others : scene.claimed.apply(name));
+        admission.awaitedAdoptions.put(
+                key,
+                view -> scene.published
+                        .apply(view)
+                        .show(name -> name.equals(key) ? others : scene.claimed.apply(name)));
         try {
             buildUnder(
                     key,
@@ -156,12 +173,17 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         } finally {
             admission.awaitedAdoptions.remove(key);
         }
+        return Set.copyOf(Lists.map(standing, IndexHistory.Held::run))
+                .containsAll(Lists.map(standingBeside(target.index, keys), IndexHistory.Held::run));
     }
 
+    /** None for a replaced run, whose keys others may have taken since. */
     List<IndexHistory.Held> standingBeside(String index, List<String> keys) {
-        return Lists.filter(
-                admission.visibleRuns().indexes().history(index, null, null).standing(),
-                held -> !keys.contains(held.run()));
+        PublishedRuns runs = admission.visibleRuns();
+        return keys.stream().allMatch(key -> runs.replacementOf(key).isPresent())
+                ? List.of()
+                : Lists.filter(
+                        runs.indexes().history(index, null, null).standing(), held -> !keys.contains(held.run()));
     }
 
     /** A run that declared the index has recorded how many keys it had. */

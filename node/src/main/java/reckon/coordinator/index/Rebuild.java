@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,7 +18,6 @@ import reckon.api.RunStatus;
 import reckon.coordinator.admission.InputVersions;
 import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.admission.Variables;
-import reckon.coordinator.planning.Planning;
 import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.Indexes;
 import reckon.ledger.Run;
@@ -50,13 +50,14 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     void adopt(Run run, List<String> names) {
         Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         requireItsVariables(run);
-        Pipeline pipeline = builder.bind(request, admitted);
+        PastView past = PastView.of(run, builder);
+        Pipeline pipeline = builder.bind(request, admitted, past::shownBy);
         // A restore loses a night's tables and records with its claims. Its very request needs none of them as proof.
         new Rebuild(builder, request, unverified || isItsVeryRequest(run, pipeline.sources()), warnings)
-                .adopt(run, names, pipeline, admitted);
+                .adopt(run, names, pipeline, past);
     }
 
-    private void adopt(Run run, List<String> names, Pipeline pipeline, Instant admitted) {
+    private void adopt(Run run, List<String> names, Pipeline pipeline, PastView past) {
         requireItsInput(run, pipeline.sources());
         for (UniqueIndex index : Lists.filter(pipeline.indexes(), each -> names.contains(each.name()))) {
             boolean isConstant =
@@ -64,19 +65,34 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             if (isConstant && unrecordedVariables(run).isEmpty()) {
                 new ConstantClaims(builder, request).adopt(Map.of(run.key(), index.claims()));
             } else {
-                build(run, pipeline, index, admitted);
+                build(run, pipeline, index, past);
             }
         }
     }
 
-    private void build(Run run, Pipeline pipeline, UniqueIndex index, Instant admitted) {
+    private void build(Run run, Pipeline pipeline, UniqueIndex index, PastView past) {
+        String indexed =
+                Declarations.of(request.file(), request.sql()).indexedTables().getOrDefault(index.name(), "");
         require(
-                Planning.publishedPaths(pipeline.sources()).isEmpty(),
-                "%s reads published/, which has changed since run '%s', so its input does not tell what it billed. Use --from."
-                        .formatted(request.file(), run.key()));
+                !new KeyOrigins(pipeline.steps()).picksByChance(indexed),
+                "The rows of %s are picked at random, so the input does not tell what run '%s' billed. Use --from."
+                        .formatted(indexed, run.key()));
+        Set<String> changed = past.changedStepsOf(pipeline);
+        if (changed.contains(indexed)) {
+            String loss = "The table %s reads under published/ what run '%s' did not read, or what is gone since."
+                    .formatted(indexed, run.key());
+            // A run's recorded count of keys is then all that could show a difference.
+            require(run.profile().use().declared().contains(index.name()), loss + " Use --from.");
+            goOnWithout(loss);
+        }
+        Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         StringBuilder preamble = new StringBuilder(AdoptionSql.asItRan(request.file(), request.sql(), admitted));
         List<String> compared = new ArrayList<>();
         for (String table : Lists.filter(tablesOf(run), name -> !name.equals(RunProfile.REJECTS_TABLE))) {
+            if (!past.gone().isEmpty() && changed.contains(table) && !changed.contains(indexed)) {
+                warnings.add("The table %s is not compared, since a run that it read is gone.".formatted(table));
+                continue;
+            }
             List<Column> columns = comparable(run, table, pipeline);
             if (!columns.isEmpty()) {
                 preamble.append(AdoptionSql.comparison(run.key(), table, columns, compared.size()));
@@ -87,14 +103,12 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             goOnWithout("Run '%s' has no table left that this pipeline's can be compared with.".formatted(run.key()));
         }
         var target = new ClaimBuilder.Target(index);
-        String table =
-                Declarations.of(request.file(), request.sql()).indexedTables().getOrDefault(index.name(), "");
-        var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), table));
+        var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), indexed));
         builder.adopt(
                 target,
                 Map.of(keys, index.columns()),
                 request,
-                new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), compared));
+                new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared));
     }
 
     private IndexHistory seenBy(Run run, String name, Pipeline pipeline) {

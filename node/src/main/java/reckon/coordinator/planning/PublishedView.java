@@ -32,6 +32,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TableOutline;
 import reckon.plan.index.IndexHistory;
@@ -45,16 +46,18 @@ public final class PublishedView implements EarlierRuns {
     /** Every table has it, even without rows. */
     private static final String FIRST_FILE = "part-00000.parquet";
 
-    private final PublishedRuns runs;
+    private PublishedRuns runs;
     private final Warehouse warehouse;
     private final @Nullable String key;
-    private final @Nullable String replaces;
+    private @Nullable String replaces;
     private Function<String, IndexHistory> histories;
     private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
     private final Set<String> fruitful = new HashSet<>();
     private final Set<String> empty = new ConcurrentSkipListSet<>();
+    private final Set<String> unusedIndexes = new ConcurrentSkipListSet<>();
     private @Nullable ComparedRuns compared;
     private boolean buildsClaims;
+    private List<Run> gone = List.of();
 
     /** @param key null if the request has none, as for {@code explain} */
     public PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
@@ -86,6 +89,14 @@ public final class PublishedView implements EarlierRuns {
         buildsClaims = true;
     }
 
+    /** For a rebuilt run, which sees these runs as it did then. It finds its own tables only by its exact key. */
+    public PublishedView asSeenBy(Run rebuilt, PublishedRuns then, List<Run> gone) {
+        this.gone = gone;
+        runs = then;
+        replaces = rebuilt.key();
+        return this;
+    }
+
     boolean buildsClaims() {
         return buildsClaims;
     }
@@ -96,7 +107,11 @@ public final class PublishedView implements EarlierRuns {
     }
 
     public IndexHistory history(String index) {
-        return histories.apply(index);
+        IndexHistory history = histories.apply(index);
+        if (history.columns().isEmpty()) {
+            unusedIndexes.add(index);
+        }
+        return history;
     }
 
     public PublishedRuns runs() {
@@ -164,7 +179,8 @@ public final class PublishedView implements EarlierRuns {
         }
         List<PublishedPath> paths = Lists.map(spec.globs(), PublishedPath::new);
         paths.forEach(this::refuseIfRetired);
-        List<Run> shown = runs.shownTo(paths, replaces);
+        List<Run> standing = runs.shownTo(paths, replaces);
+        List<Run> shown = gone.isEmpty() ? standing : Lists.filter(standing, run -> !gone.contains(run));
         List<PublishedPath> sureOfAFile = Lists.filter(paths, path -> path.matchesFile(FIRST_FILE));
         List<Run> chosen = new ArrayList<>();
         for (RunGroups.Group group : RunGroups.of(shown).reversed()) {
@@ -229,6 +245,14 @@ public final class PublishedView implements EarlierRuns {
                 .toList();
     }
 
+    /** The indexes that the request has asked for, and that one of these runs is the first to declare. */
+    public List<String> indexesAwaitedFrom(List<Run> open) {
+        return Lists.filter(
+                List.copyOf(unusedIndexes),
+                index -> open.stream()
+                        .anyMatch(run -> run.profile().use().declared().contains(index)));
+    }
+
     private Run withManifestRead(Run run) {
         var _ = filesOf(run);
         return run;
@@ -290,10 +314,14 @@ public final class PublishedView implements EarlierRuns {
             return;
         }
         checkKey(globs, tables);
-        checkStandIns(RowSources.of(pipeline).stream()
-                .map(index -> Planning.publishedPaths(List.of(pipeline.sources().get(index))))
-                .map(own -> own.stream().map(PublishedPath::new).toList())
-                .toList());
+        List<List<PublishedPath>> readers = RowSources.of(pipeline).stream()
+                .map(index -> pathsOf(pipeline.sources().get(index)))
+                .toList();
+        checkStandIns(readers);
+        // The repeat of a key reads nothing.
+        if (runs.find(key).isEmpty()) {
+            readers.forEach(reader -> new StrayCorrections(runs).requireNoneUnder(reader, replaces));
+        }
         for (String glob : globs) {
             PublishedPath path = new PublishedPath(glob);
             if (fruitful.contains(path.toString())) {
@@ -318,9 +346,13 @@ public final class PublishedView implements EarlierRuns {
         }
     }
 
+    private static List<PublishedPath> pathsOf(Source source) {
+        return Lists.map(Planning.publishedPaths(List.of(source)), PublishedPath::new);
+    }
+
     /** Two readers that would share no run must not both show a replacement, each under one of its keys. */
     private void checkStandIns(List<List<PublishedPath>> readers) {
-        for (Run run : runs.matching("replacements", (_, any) -> any.profile().replaces() != null)) {
+        for (Run run : runs.corrections()) {
             for (String table : run.profile().tables()) {
                 List<Set<String>> shown = readers.stream()
                         .map(paths -> paths.stream()

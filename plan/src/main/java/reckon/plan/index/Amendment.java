@@ -1,5 +1,6 @@
 package reckon.plan.index;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -42,8 +43,34 @@ public sealed interface Amendment {
         }
     }
 
-    /** The run needs no claims, so its rows can be billed again. */
-    record Skipped(String run, String index) implements Amendment {}
+    /**
+     * The run needs no claims, so its rows can be billed again.
+     *
+     * @param scope null up to stored format 6
+     */
+    record Skipped(
+            String run,
+            String index,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Scope scope) implements Amendment {
+        public Skipped(String run, String index) {
+            this(run, index, null);
+        }
+    }
+
+    /**
+     * The pipeline for which a run was skipped, as far as its text tells.
+     *
+     * @param pattern by which the operator named the run; null if it was by its key
+     * @param indexes sorted
+     */
+    record Scope(
+            @Nullable String pattern,
+            List<String> tables,
+            List<String> series,
+            List<String> seriesPrefixes,
+            List<String> indexes) {}
 
     /** The run's claims no longer count. */
     record Forgotten(String run, String index) implements Amendment {}

@@ -58,7 +58,7 @@ public record IndexHistory(
         return Claims.ROOT + index + "/replaced";
     }
 
-    /** The types that hold the values of these columns and of every run. Only integers can differ. */
+    /** The types that hold the values of these columns and of every run. Only integers and timestamps can differ. */
     public List<Type> widest(List<KeyColumn> own) {
         List<Type> types = new ArrayList<>(Lists.map(own, KeyColumn::type));
         for (Held held : replaced == null ? standing : Lists.join(standing, List.of(replaced))) {
@@ -70,11 +70,17 @@ public record IndexHistory(
     }
 
     private static Type wider(Type one, Type other) {
-        return one.equals(other) ? one : isHuge(one) || isHuge(other) ? Type.HUGEINT : Type.BIGINT;
+        Type widest = new KeyColumn("", one).widest().type();
+        return one.equals(other)
+                ? one
+                : !widest.equals(Type.HUGEINT) || isHuge(one) || isHuge(other) ? widest : Type.BIGINT;
     }
 
     private static boolean isHuge(Type type) {
-        return type.kind() == Type.Kind.HUGEINT || type.kind() == Type.Kind.UBIGINT;
+        return switch (type.kind()) {
+            case UBIGINT, HUGEINT, UHUGEINT, DECIMAL -> true;
+            default -> false;
+        };
     }
 
     /** Those that a run must be checked for. */

@@ -11,7 +11,9 @@ import reckon.plan.Type;
  * @param name in lower case
  */
 public record KeyColumn(String name, Type type) {
-    /** Whether both are the same index: equal names in equal order, and equal types but for the width of integers. */
+    static final Type PUBLISHED_HUGEINT = Type.decimal(38, 0);
+
+    /** Whether both are the same index: equal names in equal order, and equal types but for the width of integers and timestamps, which Parquet does not keep. */
     public static boolean match(List<KeyColumn> some, List<KeyColumn> others) {
         return Lists.map(some, KeyColumn::widest).equals(Lists.map(others, KeyColumn::widest));
     }
@@ -22,10 +24,12 @@ public record KeyColumn(String name, Type type) {
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 
-    private KeyColumn widest() {
+    KeyColumn widest() {
         return switch (type.kind()) {
-            case TINYINT, SMALLINT, INTEGER, BIGINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT ->
+            case TINYINT, SMALLINT, INTEGER, BIGINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT, UHUGEINT ->
                 new KeyColumn(name, Type.HUGEINT);
+            case DECIMAL -> type.equals(PUBLISHED_HUGEINT) ? new KeyColumn(name, Type.HUGEINT) : this;
+            case TIMESTAMP_S, TIMESTAMP_MS -> new KeyColumn(name, Type.of(Type.Kind.TIMESTAMP));
             default -> this;
         };
     }

@@ -12,7 +12,7 @@ import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
 
 /** What one operator evaluates, without the operators below it. */
-final class Operands {
+public final class Operands {
     private Operands() {}
 
     static boolean makesChoice(Rel operator) {
@@ -25,7 +25,7 @@ final class Operands {
         return of(operator).flatMap(expression -> expression.reads().stream());
     }
 
-    static Stream<Expr> of(Rel operator) {
+    public static Stream<Expr> of(Rel operator) {
         return switch (operator) {
             case Rel.Scan _, Rel.Read _, Rel.Receive _ -> Stream.of();
             case Rel.Values r -> r.rows().stream().flatMap(List::stream);

@@ -12,6 +12,7 @@ import reckon.plan.Pipeline.Role;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Type;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
@@ -144,7 +145,10 @@ final class StatementBinder {
                 IndexStatement.columnsOf(definition, table.slots()),
                 key -> read.origins().get(read.columns().indexOf(key)));
         KeyOrigins origins = new KeyOrigins(steps.all());
-        origins.refuseDrawn(keys);
+        origins.refuseDrawn(
+                keys,
+                context.clock().as(Type.Kind.TIMESTAMPTZ),
+                context.constants().folded());
         UniqueIndex index = new UniqueIndex(
                 definition.key(),
                 statement.columns(),

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.index.Amendment;
@@ -58,11 +59,15 @@ public final class AdoptionSql {
         }
     }
 
-    /** A path drops empty parts, so a key's slashes go into brackets. */
     private static String published(String run, String table) {
         return "read_parquet(%s, hive_partitioning = false)"
-                .formatted(Sql.literal(FileReads.PUBLISHED + Sql.glob(run).replace("/", "[/]") + "/" + Sql.glob(table)
-                        + "/*.parquet"));
+                .formatted(Sql.literal(FileReads.PUBLISHED + inAPath(run) + "/" + inAPath(table) + "/*.parquet"));
+    }
+
+    /** A path drops or refuses parts that are empty or only dots, so those go into brackets. */
+    private static String inAPath(String name) {
+        boolean isPlain = Stream.of(name.split("/", -1)).noneMatch(Set.of("", ".", "..")::contains);
+        return isPlain ? Sql.glob(name) : Sql.glob(name).replaceAll("[/.]", "[$0]");
     }
 
     /** The pipeline as it would have run then, but without outputs, checks and numbers. */

@@ -56,6 +56,7 @@ public record Declarations(
                 Lists.map(
                         Lists.filter(calls, at -> !plain.contains(at)),
                         at -> file.at(at + 2).kind() == Token.Kind.STRING
+                                        && file.at(at + 3).is("|")
                                 ? file.at(at + 2).text()
                                 : ""));
     }

@@ -3,19 +3,21 @@ package reckon.sql.index;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
+import reckon.plan.SortKey;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
@@ -30,15 +32,14 @@ public final class KeyOrigins {
     private static final int LONGEST_CONSTANT = 200;
 
     private final List<Step> steps;
-    private final Set<Column> drawn = new HashSet<>();
+    private final Set<Column> drawn;
     private final Set<String> constantSteps = new HashSet<>();
 
     public KeyOrigins(List<Step> steps) {
         this.steps = steps;
+        drawn = Derived.fromDraws(steps);
         for (Step step : steps) {
-            List<Rel> operators = step.body().operators().toList();
-            operators.reversed().forEach(this::follow);
-            if (operators.stream().allMatch(this::isConstant)) {
+            if (step.body().operators().allMatch(this::isConstant)) {
                 constantSteps.add(step.name());
             }
         }
@@ -53,9 +54,41 @@ public final class KeyOrigins {
         return byTable;
     }
 
-    public void refuseDrawn(List<Column> keys) {
-        for (Column key : Lists.filter(keys, drawn::contains)) {
-            throw new Refusal("the column " + key.name() + " is computed from next_number, random or uuid, so a second"
+    /** @param now the value of {@code now()} */
+    public void refuseDrawn(List<Column> keys, Expr now, Map<Expr, Expr> folded) {
+        refuse(keys, drawn, "next_number, random or uuid");
+        refuse(keys, Derived.fromChance(steps), "a random order");
+        refuse(keys, Derived.fromInstant(steps, now, folded), "the instant of the run");
+    }
+
+    /** Whether a random value decides which rows the step has. */
+    public boolean picksByChance(String name) {
+        Set<Column> chance = Derived.fromChance(steps);
+        Set<String> picking = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (Step step : steps) {
+            if (step.body().operators().anyMatch(rel -> switch (rel) {
+                case Rel.Read read -> picking.contains(read.step());
+                case Rel.Filter filter -> Derived.readsAChoice(filter.predicate(), chance);
+                case Rel.Join join ->
+                    Derived.readsAChoice(join.condition(), chance)
+                            || join.keys().stream()
+                                    .anyMatch(key -> chance.contains(key.left()) || chance.contains(key.right()));
+                case Rel.Limit limit ->
+                    SortKey.columnsOf(limit.orderBy()).stream().anyMatch(chance::contains);
+                case Rel.Dedup dedup ->
+                    SortKey.columnsOf(dedup.orderBy()).stream().anyMatch(chance::contains);
+                case Rel.Opaque opaque -> opaque.makesChoice();
+                default -> false;
+            })) {
+                picking.add(step.name());
+            }
+        }
+        return picking.contains(name);
+    }
+
+    private static void refuse(List<Column> keys, Set<Column> unsteady, String origin) {
+        for (Column key : Lists.filter(keys, unsteady::contains)) {
+            throw new Refusal("the column " + key.name() + " is computed from " + origin + ", so a second"
                     + " bill would have another key; index what is billed, such as an id of the input");
         }
     }
@@ -123,47 +156,5 @@ public final class KeyOrigins {
                     case Rel.Values _, Rel.Project _, Rel.Union _, Rel.Unnest _, Rel.Opaque _ -> true;
                     default -> false;
                 };
-    }
-
-    private void follow(Rel rel) {
-        switch (rel) {
-            case Rel.Numbering numbering -> drawn.add(numbering.result());
-            case Rel.Read read -> follow(read.assignments());
-            case Rel.Project project -> follow(project.assignments());
-            case Rel.Unnest unnest -> follow(unnest.lists());
-            case Rel.Union union ->
-                union.branches().forEach(branch -> follow(Assignment.pairs(union.columns(), branch.columns())));
-            case Rel.Aggregate aggregate -> aggregate.calls().forEach(call -> follow(call.arguments(), call.result()));
-            case Rel.Window window ->
-                window.calls().forEach(call -> follow(call.call().arguments(), call.result()));
-            case Rel.Values values ->
-                values.columns()
-                        .forEach(column -> follow(
-                                Lists.map(
-                                        values.rows(),
-                                        row -> row.get(values.columns().indexOf(column))),
-                                column));
-            case Rel.Opaque opaque -> {
-                if (opaque.makesChoice()
-                        || opaque.tables().stream()
-                                .flatMap(table -> table.columns().stream())
-                                .anyMatch(drawn::contains)) {
-                    drawn.addAll(opaque.columns());
-                }
-            }
-            case Rel.Scan _, Rel.Filter _, Rel.Join _, Rel.Dedup _, Rel.Limit _ -> {}
-            case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> {}
-        }
-    }
-
-    private void follow(List<Assignment> assignments) {
-        assignments.forEach(assignment -> follow(List.of(assignment.value()), assignment.column()));
-    }
-
-    private void follow(List<Expr> values, Column result) {
-        if (values.stream()
-                .anyMatch(value -> value.makesChoice() || value.reads().stream().anyMatch(drawn::contains))) {
-            drawn.add(result);
-        }
     }
 }

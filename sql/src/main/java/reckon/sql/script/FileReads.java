@@ -211,7 +211,9 @@ public record FileReads(Session session) {
                 .toList();
         if (parts.isEmpty()
                 || parts.contains("..")
-                || path.matches("(?s)([/~]|[A-Za-z][A-Za-z0-9+.-]*:/).*|.*[\\\\\\x00].*")) {
+                || path.matches("(?s)([/~]|[A-Za-z][A-Za-z0-9+.-]*:/).*")
+                // A run's key is no path on a disk, and may hold any character.
+                || (!path.startsWith(PUBLISHED) && path.matches("(?s).*[\\\\\\x00].*"))) {
             throw new Refusal(
                     line,
                     "the path " + Sql.literal(path)

@@ -1,0 +1,35 @@
+package reckon.iceberg.catalog;
+
+import java.util.List;
+import java.util.Optional;
+import reckon.plan.Lists;
+import reckon.plan.PublishedPath;
+import reckon.warehouse.Records;
+import reckon.warehouse.Warehouse;
+
+/** The namespaces that a warehouse has on record. Every call blocks. */
+public record Definitions(Records records) {
+    public Definitions(Warehouse warehouse) {
+        this(warehouse.records().within("namespaces"));
+    }
+
+    /** What each namespace reads under {@code published/}. */
+    public List<PublishedPath> paths() {
+        return names().stream()
+                .flatMap(name -> find(name).stream())
+                .map(Namespace::path)
+                .toList();
+    }
+
+    List<String> names() {
+        return Lists.filter(records.names(""), Namespace::isName);
+    }
+
+    Optional<Namespace> find(String name) {
+        return Namespace.isName(name)
+                ? records.parse(
+                        name,
+                        in -> Namespace.FORMAT.unpack(in.readAllBytes(), Namespace.class, records.locationOf(name)))
+                : Optional.empty();
+    }
+}

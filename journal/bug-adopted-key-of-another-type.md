@@ -1,0 +1,7 @@
+# An index was ready after its adoption, and refused the next night
+
+- **Found by** an independent tester (a model).
+- **How it showed.** The key was a HUGEINT, UHUGEINT, TIMESTAMP_S or TIMESTAMP_MS.
+- **Cause.** The adoption fixed the index's types from the published table, which has DECIMAL(38,0) and TIMESTAMP.
+- **Fix.** Those types match, as integers of several widths already did, and are compared in the wider one.
+- **Test.** `IndexUpkeepTest.aKeyThatIsPublishedInAnotherTypeIsAdopted`

@@ -1,0 +1,37 @@
+# What a skip covers
+
+## The problem
+
+[Named adoption](named-adoption.md) let likeness refuse an index's first use. Afterwards it guessed again, so that a neighbour with a
+table `invoices` would not stop every night. Testers found three second bills in those guesses, and each patch added a case.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Also refuse a run whose names are a subset of the pipeline's | It misses an edit that drops the index and adds a table. |
+| Refuse on any common name, and let a skip cover later runs with the same names | A return to the old file is then billed twice, if its earlier nights were skipped. |
+| Let the newcomer's skip hold both ways | A night under a misspelt index is such a newcomer. |
+| Ask for every run | It is exact, but two nightly pipelines would stop each other every night. |
+| Refuse on any common name, and pass later runs only on a declaration | Chosen, and the only one that was built. |
+
+There are two declarations. A skip by pattern covers later keys that match, unless it also matches a run that declares the index.
+And two indexes are neighbours once each has skipped a run of the other, or one has by such a pattern, until some run has claims in both.
+
+A skip stores its pipeline's tables, series and indexes. It holds for a later pipeline unless that is closer to the skipped run: it shares
+another name with it, or has lost all that set the two apart. Demanding equal names would ask again at each new year's series. We first
+wanted to store only the turn of the skip, but then whoever ran next would have owned it.
+
+Pipelines that an earlier release let run side by side go on: a kind of run that the pipeline has passed without any command still passes,
+unless one of that kind was adopted.
+
+## What it costs
+
+A new pipeline that skips an older one's runs by their keys, and not by a pattern, has that one refused until it has skipped too.
+A neighbour without an index needs a pattern. The ledger's skips gain a field.
+
+## What cannot be seen
+
+Take two regions with equal tables and equal series, or none, which differ only in their index's name. If South takes North's index, its SQL
+is North's. Its submission under a new key is then, byte for byte, one that North could send with new rows, and North's operator has said that
+South's runs billed something else. Whatever refuses the one refuses the other, so no rule can tell them apart.

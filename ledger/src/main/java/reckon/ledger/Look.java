@@ -1,0 +1,94 @@
+package reckon.ledger;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import reckon.plan.Lists;
+import reckon.plan.RunProfile;
+import reckon.plan.index.Amendment;
+import reckon.plan.index.IndexUse;
+
+/**
+ * What can be seen of a pipeline from outside.
+ *
+ * @param series those that its SQL names
+ * @param prefixes of the series that it computes
+ * @param drawn the series that it drew from, which only its commit knows
+ */
+record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<String> drawn, List<String> indexes) {
+    static Look of(RunProfile profile, Collection<String> drawn) {
+        IndexUse use = profile.use();
+        return new Look(
+                inLowerCase(profile.ownTables()),
+                use.series(),
+                use.seriesPrefixes(),
+                Set.copyOf(drawn),
+                use.declared());
+    }
+
+    static Look of(Run run) {
+        return of(run.profile(), run.result().drawn().keySet());
+    }
+
+    private static Set<String> inLowerCase(List<String> tables) {
+        return Set.copyOf(Lists.map(tables, name -> name.toLowerCase(Locale.ROOT)));
+    }
+
+    boolean isLike(Look other) {
+        return !Collections.disjoint(tables, other.tables) || sharesASeriesWith(other);
+    }
+
+    boolean sharesASeriesWith(Look other) {
+        return !Collections.disjoint(Lists.join(series, drawn), Lists.join(other.series, other.drawn))
+                || beginsANameOf(other)
+                || other.beginsANameOf(this);
+    }
+
+    /** An empty prefix tells nothing until the commit, which knows the names. */
+    private boolean beginsANameOf(Look other) {
+        return prefixes.stream()
+                .filter(prefix -> !prefix.isEmpty())
+                .anyMatch(prefix ->
+                        Lists.join(other.named(), other.drawn).stream().anyMatch(name -> name.startsWith(prefix)));
+    }
+
+    private List<String> named() {
+        return Lists.join(series, prefixes);
+    }
+
+    /**
+     * Whether this pipeline is no more like the run than an earlier one was. If it shares another name with the run, or has
+     * lost all that set the two apart, it may be the run's own pipeline, which has come over to the earlier one's index.
+     */
+    boolean isNoCloserTo(Look run, Look earlier) {
+        List<String> apart = Lists.filter(List.copyOf(earlier.tables), table -> !run.tables.contains(table));
+        boolean staysApart = !Collections.disjoint(apart, tables)
+                || (earlier.namesASeriesBeyond(run) ? namesASeriesBeyond(run) : apart.isEmpty());
+        return staysApart
+                && tables.stream().filter(run.tables::contains).allMatch(earlier.tables::contains)
+                && indexes.stream().filter(run.indexes::contains).allMatch(earlier.indexes::contains)
+                && (!sharesASeriesWith(run) || earlier.sharesASeriesWith(run));
+    }
+
+    /** Likewise for the text of a pipeline, which may leave its series open. */
+    boolean isNoCloserTo(Look run, Amendment.Scope text) {
+        Set<String> its = inLowerCase(text.tables());
+        boolean mayNameTheseSeries = Lists.join(named(), drawn).stream()
+                .allMatch(name -> text.series().contains(name)
+                        || text.seriesPrefixes().stream().anyMatch(name::startsWith)
+                        || (prefixes.contains(name)
+                                && Lists.join(text.series(), text.seriesPrefixes()).stream()
+                                        .anyMatch(written -> written.startsWith(name))));
+        return isNoCloserTo(
+                run,
+                mayNameTheseSeries
+                        ? new Look(its, series, prefixes, drawn, text.indexes())
+                        : new Look(its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
+    }
+
+    boolean namesASeriesBeyond(Look other) {
+        return !other.named().containsAll(named());
+    }
+}
