@@ -126,7 +126,7 @@ class KnownInputIssuesTest {
         Files.copy(write("upload-8f3a.csv", "id/1/2/"), root.resolve("upload-91bc.csv"));
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
             Source source = catalog.pin(spec("*.csv"));
-            assertThatThrownBy(() -> catalog.refuseCopies(source, false, files()))
+            assertThatThrownBy(() -> catalog.refuseCopies(source, false, _ -> true, files()))
                     .hasMessageContaining("is a copy of");
             assertRefused(source, new ExpectedFile("upload-8f3a.csv", null), "upload-91bc.csv is not in the list");
         }
@@ -373,7 +373,7 @@ class KnownInputIssuesTest {
                     "CREATE TABLE t AS " + query,
                     new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
                     catalog::pin);
-            pipeline.sources().forEach(each -> catalog.refuseCopies(each, true, files()));
+            pipeline.sources().forEach(each -> catalog.refuseCopies(each, true, _ -> true, files()));
             return catalog.check(pipeline, pipeline.sources()).sources().getFirst();
         }
     }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.coordinator.index.StandingClaims;
 import reckon.coordinator.planning.FolderPruning;
+import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.Parallel;
@@ -125,7 +126,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         delivery.requireAsListed(pipeline.sources());
         delivery.requireAllRead(pipeline.sources());
         List<Source> read = ReadFields.of(pipeline);
-        read.forEach(source -> catalog.refuseCopies(source, delivery.isListed(source), files));
+        Planning.refuseCopies(pipeline, read, catalog, delivery, files);
         catalog.check(pipeline, read);
     }
 

@@ -1,6 +1,7 @@
 package reckon.sample;
 
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import reckon.duck.Input;
 import reckon.duck.Query;
 import reckon.input.site.InputSite.Sample;
 import reckon.input.store.Scratch;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -41,7 +43,22 @@ public final class SampleTables implements AutoCloseable {
     }
 
     public SampleTable of(Source source) {
-        List<Sample> samples = sample.apply(source);
+        return of(source, sample.apply(source));
+    }
+
+    /** Only conditions on text count, since a sample has other values in another time zone, or as NULL if they do not fit. */
+    public boolean mayPass(Source source, Sample rows, Expr filter) {
+        SampleTable table = of(source, List.of(rows));
+        List<Expr> onText = Lists.filter(
+                filter.conjuncts(),
+                term -> term.reads().stream().allMatch(column -> column.type().equals(Type.VARCHAR))
+                        && term.isSameInEveryTask()
+                        && table.passing(term).isPresent());
+        return table.rows() > 0
+                && table.passing(Expr.and(onText)).filter(BitSet::isEmpty).isEmpty();
+    }
+
+    private SampleTable of(Source source, List<Sample> samples) {
         List<Type> types = Lists.map(source.fields(), Source.Field::type);
         return new SampleTable(
                 source, Lists.map(samples, each -> rowsOf(each, types)), Lists.map(samples, Sample::bounds), this);

@@ -415,7 +415,8 @@ class BucketInputTest extends InputFixture {
             Source source = catalog.pin(Input.spec("*.csv*"));
             assertFails(
                     DATA,
-                    () -> catalog.refuseCopies(source, false, new InputFiles(root.toString(), site, new TreeMap<>())),
+                    () -> catalog.refuseCopies(
+                            source, false, _ -> true, new InputFiles(root.toString(), site, new TreeMap<>())),
                     "y.csv.gz is a copy of x.csv");
         }
     }

@@ -66,6 +66,30 @@ class CsvDoubtsTest extends InputFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "timestampformat, %d/%m/%Y %H:%M, 01/13/2027, DATE",
+        "timestampformat, %m/%d/%Y %H:%M, 13/01/2027, DATE",
+        "dateformat, %d/%m/%Y, 01/13/2027, TIMESTAMP"
+    })
+    void oneDateInAnotherOrderDoesNotOverruleTheOtherTypesFormat(
+            String option, String format, String odd, String type) {
+        String text = "id,v\n1,04/01/2027\n2," + odd + "\n";
+        assertFails(DATA, () -> read(text, option, "'" + format + "'", "types", "{v: '" + type + "'}"), "format");
+        assertFails(
+                DATA,
+                () -> read(text, option, "'" + format + "'", "types", "{v: '" + type + "'}", "store_rejects", "true"),
+                "format");
+    }
+
+    @Test
+    void datesShowTheirOrderBelowManyOfAnotherSpelling() throws IOException {
+        String text = "id,v\n" + "1,2027-01-04\n".repeat(20) + "2,13/01/2027\n3,04/01/2027\n";
+        assertThat(read(text, "types", "{v: 'DATE'}", "store_rejects", "true"))
+                .hasSize(22)
+                .containsOnly(january(4), january(13));
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "01.2027;2.000/01.2027;980",

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.catalog.HivePartitions;
@@ -30,22 +29,31 @@ import reckon.sql.write.SqlWriter;
  *
  * @param keys the source's fields that only its folders give
  */
-record FolderFilter(Expr filter, List<Source.Field> keys, Session session) implements UnaryOperator<List<String>> {
+record FolderFilter(Expr filter, List<Source.Field> keys, Session session) {
     /** The keys by which it can rule out a folder. */
     Set<String> keysRead() {
         return on(keys, filter).reads().stream().map(Column::name).collect(toSet());
     }
 
-    @Override
-    public List<String> apply(List<String> folders) {
+    /** Empty if the filter fails on one of them. */
+    Optional<List<String>> passing(List<String> folders) {
         Set<String> read = keysRead();
         Map<List<Source.Field>, List<String>> byKeys = folders.stream()
-                .collect(groupingBy(folder -> Lists.filter(
-                        keys,
-                        key -> read.contains(key.name()) && textOf(folder, key).isPresent())));
+                .collect(groupingBy(
+                        folder -> Lists.filter(keys, key -> read.contains(key.name()) && isKnown(folder, key))));
         List<String> passing = new ArrayList<>();
-        byKeys.forEach((known, alike) -> passing.addAll(known.isEmpty() ? alike : passing(known, alike)));
-        return passing;
+        try {
+            byKeys.forEach((known, alike) -> passing.addAll(known.isEmpty() ? alike : passing(known, alike)));
+        } catch (Refusal raises) {
+            return Optional.empty();
+        }
+        return Optional.of(passing);
+    }
+
+    private static boolean isKnown(String folder, Source.Field key) {
+        String spelled = KeyFolders.keysOf(folder).get(key.name());
+        return spelled != null
+                && (HivePartitions.isNull(spelled) || textOf(folder, key).isPresent());
     }
 
     private static Optional<String> textOf(String folder, Source.Field key) {
@@ -61,24 +69,26 @@ record FolderFilter(Expr filter, List<Source.Field> keys, Session session) imple
                 known,
                 key -> "unnest(system.main.from_json(%s, '[\"VARCHAR\"]')) AS %s"
                         .formatted(
-                                Sql.literal(Json.TEXT.writeValueAsString(Lists.map(
-                                        folders, folder -> textOf(folder, key).orElseThrow()))),
+                                Sql.literal(Json.TEXT.writeValueAsString(
+                                        Lists.map(folders, folder -> textOf(folder, key)))),
                                 Sql.identifier(key.name())));
-        String values = Sql.commas(
-                known,
-                key -> HivePartitions.castOf(Sql.identifier(key.name()), key.type()) + " AS "
-                        + Sql.identifier(key.name()));
-        String anyUnread = String.join(" OR ", Lists.map(known, key -> Sql.identifier(key.name()) + " IS NULL"));
-        try {
-            List<@Nullable String> verdicts = session.column("SELECT %s OR (%s) FROM (SELECT %s FROM (SELECT %s))"
-                    .formatted(anyUnread, SqlWriter.expression(test, 0), values, texts));
-            return IntStream.range(0, folders.size())
-                    .filter(row -> Objects.equals(verdicts.get(row), "true"))
-                    .mapToObj(folders::get)
-                    .toList();
-        } catch (Refusal raises) {
-            return folders;
-        }
+        String unread = Sql.identifier("=unread");
+        String values = Sql.commas(known, key -> valueOf(key) + " AS " + Sql.identifier(key.name()));
+        String anyUnread = String.join(
+                " OR ",
+                Lists.map(
+                        known,
+                        key -> "(%s IS NOT NULL AND %s IS NULL)".formatted(Sql.identifier(key.name()), valueOf(key))));
+        List<@Nullable String> verdicts = session.column("SELECT %s OR (%s) FROM (SELECT %s AS %s, %s FROM (SELECT %s))"
+                .formatted(unread, SqlWriter.expression(test, 0), anyUnread, unread, values, texts));
+        return IntStream.range(0, folders.size())
+                .filter(row -> Objects.equals(verdicts.get(row), "true"))
+                .mapToObj(folders::get)
+                .toList();
+    }
+
+    private static String valueOf(Source.Field key) {
+        return HivePartitions.castOf(Sql.identifier(key.name()), key.type());
     }
 
     /** A test of these keys alone, which passes whatever the filter does. */

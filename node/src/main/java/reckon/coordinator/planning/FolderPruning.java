@@ -1,53 +1,59 @@
 package reckon.coordinator.planning;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import static reckon.coordinator.planning.FolderBindings.unlessRefused;
+
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.HivePartitions;
 import reckon.input.catalog.KeyFolders;
-import reckon.input.pin.Pins;
+import reckon.input.catalog.KeyTypes;
 import reckon.input.site.Layout;
-import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Type;
+import reckon.planner.rewrite.column.ReadFields;
 import reckon.planner.rewrite.filter.ScanFilters;
 import reckon.sql.Session;
 import reckon.sql.script.Wording;
 
 /**
- * Binds a pipeline so that folders such as {@code day=2020-01-01} are never listed if its filters rule them out. Filters
- * are known only after binding, which needs the columns. So it binds on those of the first example that fits, and pins the folders that
- * pass. If their columns are others it binds again, and after any failure it starts anew with all folders.
+ * Binds a pipeline so that folders such as {@code day=2020-01-01} are no part of its input if its filters rule them out.
+ *
+ * <p>Filters are known only after binding, which needs the columns, which come from the folders that pass. So the input is
+ * a choice of folders that confirms itself: bound on just these, the pipeline rules out just the others. An example file
+ * lends its columns to start the search, and has no say in where it ends.
  */
 public final class FolderPruning {
     private static final int SOURCES_AT_ONCE = 4;
-    private static final int MOST_GUESSES = 16;
+    private static final int MOST_GUESSES = 256;
 
     public interface Binding {
         Pipeline bind(Consumer<List<SourceSpec>> foresee, Function<SourceSpec, Source> sources);
     }
 
-    /** @param needed its files that the key's run has pinned, so that a repeat finds the same */
-    private record Keyed(KeyFolders folders, Source example, List<String> needed) {}
+    private record Keyed(FolderChoice choice, Source example) {
+        SourceSpec spec() {
+            return choice.spec;
+        }
+    }
 
     private final Catalog catalog;
     private final String sql;
     private final String timeZone;
     private final boolean countsFiles;
-    private final Map<SourceSpec, Keyed> keyed = new LinkedHashMap<>();
+    private final List<Keyed> keyed = new ArrayList<>();
 
     /** @param countsFiles whether the run says which or how many files it expects, so that all must be seen */
     public FolderPruning(Catalog catalog, String sql, String timeZone, boolean countsFiles) {
@@ -59,116 +65,151 @@ public final class FolderPruning {
 
     /** @param pin gives a source from the catalog */
     public Pipeline bind(Binding binding, Function<SourceSpec, Source> pin) {
+        FolderBindings bindings = new FolderBindings(binding, pin);
+        List<Source> examples = fittingExamples(binding, pin, bindings);
+        Pipeline bound = bindings.on(
+                keyed.isEmpty()
+                        ? examples
+                        : Session.withEmptyDatabase(timeZone, session -> settle(examples, pin, session)));
+        for (int source = 0; source < bound.sources().size(); source++) {
+            requireOwnTypes(bound, source);
+        }
+        return bound;
+    }
+
+    /** Chooses folders and pins them, until the choice stays as it is. */
+    private List<Source> settle(List<Source> examples, Function<SourceSpec, Source> pin, Session session) {
+        Set<Object> tried = new HashSet<>();
+        List<Optional<List<String>>> kept =
+                Lists.map(keyed, each -> each.choice().keptBeside(List.of(), examples, session));
+        while (tried.add(kept)) {
+            List<Source> sources = pinned(kept, pin, session);
+            if (!keyed.getFirst().choice().fits(sources)) {
+                return sources;
+            }
+            List<Optional<List<String>>> next = new ArrayList<>();
+            for (int i = 0; i < keyed.size(); i++) {
+                next.add(keyed.get(i).choice().keptBeside(KeyFolders.withRowsOf(sources.get(i)), sources, session));
+            }
+            if (next.equals(kept)) {
+                return sources;
+            }
+            kept = next;
+        }
+        throw new ReckonException(
+                ReckonException.Kind.DATA,
+                "Which folders pass the filter depends on the types of their keys. Declare these with hive_types.");
+    }
+
+    private List<Source> pinned(List<Optional<List<String>>> kept, Function<SourceSpec, Source> pin, Session session) {
+        List<SourceSpec> specs = Lists.map(keyed, Keyed::spec);
+        for (int i = 0; i < specs.size(); i++) {
+            catalog.keepToFolders(specs.get(i), kept.get(i));
+        }
+        catalog.foresee(specs);
+        // A source without a wanted row still needs columns.
+        specs.stream().filter(catalog::findsNothing).forEach(spec -> catalog.keepToFolders(spec, Optional.empty()));
+        List<Source> detected = Lists.map(specs, pin);
+        for (int i = 0; i < specs.size(); i++) {
+            FolderChoice choice = keyed.get(i).choice();
+            Map<String, Type> types = choice.typesIn(detected, session);
+            if (!types.equals(choice.types.detectedIn(detected.get(i)))) {
+                catalog.typeKeys(choice.spec, types);
+            }
+        }
+        return Lists.map(specs, pin);
+    }
+
+    /** Where folders that are ruled out have been pinned all the same, they must not have changed a type. */
+    private void requireOwnTypes(Pipeline bound, int index) {
+        Source source = bound.sources().get(index);
+        if (!KeyFolders.mayHave(source.spec()) || KeyTypes.keysOf(source).isEmpty()) {
+            return;
+        }
+        KeyTypes types = catalog.keyTypesOf(source.spec());
+        List<String> all = KeyFolders.withRowsOf(source);
+        if (types.telling(all).size() < 2 || !catalog.earlierInput().get().isEmpty()) {
+            return;
+        }
+        Map<String, Type> read = types.detectedIn(ReadFields.of(bound).get(index));
+        Session.withEmptyDatabase(
+                        timeZone,
+                        session -> new FolderFilter(new ScanFilters(bound).of(index), KeyTypes.keysOf(source), session)
+                                .passing(all))
+                .ifPresent(passing -> types.requireOwn(read, passing, all));
+    }
+
+    /** One for each source with folders to choose from. They are sought in the last folder, then in a few, then in all. */
+    private List<Source> fittingExamples(Binding binding, Function<SourceSpec, Source> pin, FolderBindings bindings) {
         try {
-            Pipeline guessed = guess(binding, pin);
-            if (keyed.isEmpty()) {
-                return guessed;
-            }
-            Map<SourceSpec, List<String>> kept = keptBy(guessed);
-            kept.forEach(catalog::keepToFolders);
-            catalog.foresee(List.copyOf(keyed.keySet()));
-            if (keyed.keySet().stream()
-                    .allMatch(spec -> haveEqualColumns(keyedOf(spec).example(), pin.apply(spec)))) {
-                return guessed.withSources(Lists.map(
-                        guessed.sources(),
-                        source -> keyed.containsKey(source.spec()) ? pin.apply(source.spec()) : source));
-            }
-            Pipeline again = binding.bind(_ -> {}, pin);
-            if (kept.isEmpty() || keptBy(again).equals(kept)) {
-                return again;
-            }
+            Pipeline bound = binding.bind(
+                    specs -> foresee(specs, bindings),
+                    spec -> FolderBindings.find(Lists.map(keyed, Keyed::example), spec)
+                            .orElseGet(() -> pin.apply(spec)));
+            List<Source> first = Lists.map(keyed, Keyed::example);
+            bindings.note(first, bound);
+            return first;
         } catch (ReckonException e) {
             if (keyed.isEmpty() || e.kind().isTransient()) {
                 throw e;
             }
-        }
-        keyed.keySet().forEach(catalog::takeAllFolders);
-        return binding.bind(_ -> {}, pin);
-    }
-
-    /** A folder that the filters rule out may have other columns, so other examples are tried after a failure. */
-    private Pipeline guess(Binding binding, Function<SourceSpec, Source> pin) {
-        Function<SourceSpec, Source> sources =
-                spec -> keyed.containsKey(spec) ? keyedOf(spec).example() : pin.apply(spec);
-        try {
-            return binding.bind(this::foresee, sources);
-        } catch (ReckonException first) {
-            for (List<Keyed> choice : first.kind().isTransient() ? List.<List<Keyed>>of() : otherChoices()) {
-                choice.forEach(each -> keyed.put(each.example().spec(), each));
-                Optional<Pipeline> bound = unlessRefused(() -> binding.bind(_ -> {}, sources));
-                if (bound.isPresent()) {
-                    return bound.get();
-                }
-            }
-            throw first;
+            return fittingAmong(choice -> choice.folders.examples(), bindings)
+                    .or(() -> fittingAmong(choice -> catalog.unlikeFilesOf(choice.spec).stream(), bindings))
+                    .orElseThrow(() -> e);
         }
     }
 
-    /** Each has one example for every source. */
-    private List<List<Keyed>> otherChoices() {
-        List<List<Keyed>> choices = List.of(List.of());
-        for (Keyed own : keyed.values()) {
-            List<Source> examples = Stream.concat(
-                            Stream.of(own.example()),
-                            readable(own.example().spec(), own.folders().examples()))
+    private Optional<List<Source>> fittingAmong(Function<FolderChoice, Stream<String>> paths, FolderBindings bindings) {
+        Stream<List<Source>> guesses = Stream.of(List.of());
+        for (Keyed own : keyed) {
+            KeyTypes types = own.choice().types;
+            List<Source> examples = Lists.join(
+                    List.of(own.example()),
+                    readable(own.choice(), paths.apply(own.choice())).toList());
+            List<Source> readings = examples.stream()
+                    .flatMap(each -> types.readingsOf(types.detectedIn(each)).stream()
+                            .map(reading -> KeyTypes.retyped(each, types.detectedIn(each), reading)))
                     .toList();
-            List<Keyed> unlike = Lists.map(
-                    Lists.grouped(examples, FolderPruning::columnsOf),
-                    alike -> new Keyed(own.folders(), alike.getFirst(), own.needed()));
-            choices = choices.stream()
-                    .flatMap(choice -> unlike.stream().map(each -> Lists.<Keyed>join(choice, List.of(each))))
-                    .limit(MOST_GUESSES)
-                    .toList();
+            List<Source> unlike = Lists.map(Lists.grouped(readings, FolderBindings::columnsOf), List::getFirst);
+            guesses = guesses.flatMap(guess -> unlike.stream().map(each -> Lists.<Source>join(guess, List.of(each))));
         }
-        return choices.subList(1, choices.size());
+        return guesses.limit(MOST_GUESSES)
+                .filter(guess -> bindings.tried(guess).isPresent())
+                .findFirst();
     }
 
-    private Stream<Source> readable(SourceSpec spec, Stream<String> paths) {
-        return paths.flatMap(path -> unlessRefused(() -> catalog.example(spec, path)).stream());
+    private Stream<Source> readable(FolderChoice choice, Stream<String> paths) {
+        return paths.flatMap(path -> {
+            choice.types.see(List.of(KeyFolders.folderOf(path)));
+            return unlessRefused(() -> catalog.example(choice.spec, path)).stream();
+        });
     }
 
-    /** A passing fault is thrown, since it must not decide which folders a run has. */
-    private static <T> Optional<T> unlessRefused(Supplier<T> work) {
-        try {
-            return Optional.of(work.get());
-        } catch (ReckonException e) {
-            if (e.kind().isTransient()) {
-                throw e;
-            }
-            return Optional.empty();
-        }
-    }
-
-    private Keyed keyedOf(SourceSpec spec) {
-        return Objects.requireNonNull(keyed.get(spec));
-    }
-
-    private void foresee(List<SourceSpec> specs) {
+    private void foresee(List<SourceSpec> specs, FolderBindings bindings) {
         List<SourceSpec> possible = Lists.filter(
                 specs, spec -> !countsFiles && catalog.keyFoldersOf(spec).isPresent());
         catalog.foresee(Lists.filter(specs, spec -> !possible.contains(spec)));
-        Parallel.map(possible, SOURCES_AT_ONCE, this::look).stream()
-                .flatMap(Optional::stream)
-                .forEach(found -> keyed.put(found.example().spec(), found));
-        catalog.foresee(Lists.filter(possible, spec -> !keyed.containsKey(spec)));
+        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, spec -> unlessRefused(() -> look(spec, bindings)))
+                .forEach(found -> found.flatMap(any -> any).ifPresent(keyed::add));
+        List<SourceSpec> chosen = Lists.map(keyed, Keyed::spec);
+        catalog.foresee(Lists.filter(possible, spec -> !chosen.contains(spec)));
     }
 
     /** Empty unless it has folders of a key that the pipeline names. */
-    private Optional<Keyed> look(SourceSpec spec) {
+    private Optional<Keyed> look(SourceSpec spec, FolderBindings bindings) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
-        return unlessRefused(() -> folders.examples()
-                        .findFirst()
-                        .filter(this::hasNamedKey)
-                        .flatMap(_ -> {
-                            List<String> needed = catalog.earlierInput().get().stream()
-                                    .filter(folders::matches)
-                                    .sorted()
-                                    .toList();
-                            return readable(spec, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
-                                    .findFirst()
-                                    .map(example -> new Keyed(folders, example, needed));
-                        }))
-                .flatMap(found -> found);
+        if (folders.examples().findFirst().filter(this::hasNamedKey).isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> needed = catalog.earlierInput().get().stream()
+                .filter(folders::matches)
+                .sorted()
+                .toList();
+        FolderChoice choice = new FolderChoice(spec, folders, catalog.keyTypesOf(spec), needed, bindings);
+        return readable(choice, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
+                .findFirst()
+                .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream()).findFirst())
+                .map(example -> new Keyed(choice, example));
     }
 
     private boolean hasNamedKey(String path) {
@@ -176,46 +217,7 @@ public final class FolderPruning {
         return HivePartitions.keysOf(path).keySet().stream().map(Layout::keyOf).anyMatch(words::contains);
     }
 
-    /** For the sources that lose some folders. */
-    private Map<SourceSpec, List<String>> keptBy(Pipeline bound) {
-        ScanFilters filters = new ScanFilters(bound);
-        Map<SourceSpec, List<String>> kept = new HashMap<>();
-        for (int index = 0; index < bound.sources().size(); index++) {
-            Source source = bound.sources().get(index);
-            if (keyed.containsKey(source.spec())) {
-                keptOf(source, filters.of(index)).ifPresent(folders -> kept.put(source.spec(), folders));
-            }
-        }
-        return kept;
-    }
-
-    private Optional<List<String>> keptOf(Source source, Expr passing) {
-        Keyed own = keyedOf(source.spec());
-        Set<String> ofFolders =
-                HivePartitions.keysOf(source.files().getFirst().path()).keySet();
-        Layout stored = new Pins(source).get(0).layout();
-        List<Source.Field> keys = Lists.filter(
-                source.fields(), field -> ofFolders.contains(field.name()) && stored.positionOf(field.name()) < 0);
-        return Session.withEmptyDatabase(timeZone, session -> {
-            FolderFilter filter = new FolderFilter(passing, keys, session);
-            return filter.keysRead().isEmpty()
-                    ? Optional.empty()
-                    : own.folders()
-                            .narrowed(
-                                    filter.keysRead(),
-                                    folders -> catalog.keepsTypes(source.spec(), keys, folders)
-                                            ? filter.apply(folders)
-                                            : folders,
-                                    own.needed())
-                            .filter(folders -> !folders.isEmpty());
-        });
-    }
-
     static boolean haveEqualColumns(Source one, Source other) {
-        return columnsOf(one).equals(columnsOf(other));
-    }
-
-    private static List<List<Object>> columnsOf(Source source) {
-        return Lists.map(source.fields(), field -> List.of(field.name(), field.type()));
+        return FolderBindings.columnsOf(one).equals(FolderBindings.columnsOf(other));
     }
 }

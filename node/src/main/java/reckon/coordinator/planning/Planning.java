@@ -99,7 +99,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             }
             List<Source> read = ReadFields.of(pipeline);
             Future<List<Source>> withoutCopies = Parallel.start("copies", () -> {
-                read.forEach(source -> catalog.refuseCopies(source, delivery.isListed(source), input));
+                refuseCopies(pipeline, read, catalog, delivery, input);
                 return read;
             });
             try {
@@ -110,6 +110,20 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 }
             } finally {
                 var _ = laps.time("copies", () -> Parallel.await(withoutCopies));
+            }
+        }
+    }
+
+    /** Refuses a file that came twice, unless the pipeline takes none of its rows. */
+    public static void refuseCopies(
+            Pipeline pipeline, List<Source> read, Catalog catalog, Delivery delivery, InputFiles input) {
+        try (SampleTables tables = new SampleTables(catalog::sample)) {
+            for (Source source : read) {
+                catalog.refuseCopies(
+                        source,
+                        delivery.isListed(source),
+                        rows -> tables.mayPass(source, rows, new ScanFilters(pipeline).of(read.indexOf(source))),
+                        input);
             }
         }
     }

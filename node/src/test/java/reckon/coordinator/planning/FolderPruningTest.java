@@ -75,15 +75,82 @@ class FolderPruningTest {
         assertThat(namesIn(source)).isEqualTo("2a 2b");
         assertThat(Lists.map(source.fields(), Source.Field::name)).containsExactly("id", "day", "zone");
         assertThat(source.fields().getFirst().type()).isEqualTo(Type.INTEGER);
-        assertThat(namesIn(pinned("SELECT added FROM $e WHERE day = '2027-01-02'")))
-                .isEqualTo(ALL + " 4a");
+        assertThatThrownBy(() -> pinned("SELECT added FROM $e WHERE day = '2027-01-02'"))
+                .hasMessageContaining("added");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            2027-01-02 | p = '2027-01-02'           | 2027-01-01 2027-01-03 NULL tmp 0 __HIVE_DEFAULT_PARTITION__
+            2027-01-02 | p = '2027-1-2'             | tmp 2027-01-03 NULL
+            2027-01-02 | p > DATE '2027-01-01'      | NULL 2027-01-01
+            09         | p = '09'                   | 10 01 11 NULL x
+            09         | p = 9                      | 10 01 NULL
+            9          | p BETWEEN 5 AND 9          | 10 NULL 1
+            9          | p = '9'                    | K7 10 09
+            K7         | p = 'K7'                   | 9 L1 NULL
+            K7         | p LIKE 'K%'                | 9 L1 NULL
+            """)
+    void theNightIsTheSameWithAnyFoldersThatAreRuledOut(String night, String filter, String others)
+            throws IOException, SQLException {
+        String query = "SELECT id, depot, p FROM read_parquet('e/n/*/*/*.parquet') WHERE " + filter;
+        write("n/p=" + night + "/depot=9", "nine", "1 AS id");
+        write("n/p=" + night + "/depot=10", "ten", "2 AS id");
+        Source alone = pinned(query);
+        assertThat(alone.fields().get(1).type()).isEqualTo(Type.BIGINT);
+        for (String other : others.split(" ", -1)) {
+            Path folder = Files.createDirectories(input.resolve("e/n/p=" + other + "/depot=K7"));
+            assertThat(pinned(query)).as("beside an empty " + other).isEqualTo(alone);
+            Files.writeString(folder.resolve("x.parquet"), "PAR1");
+            assertThat(pinned(query)).as("beside half of " + other).isEqualTo(alone);
+            for (String columns : List.of("'a' AS id", "1 AS renamed")) {
+                write("n/p=" + other + "/depot=K7", "x", columns);
+                assertThat(pinned(query))
+                        .as("beside " + other + " with " + columns)
+                        .isEqualTo(alone);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            09 10 11 | p = '10'         | 10
+            09 10 11 | p = 10           | 10
+            09 10 11 | p < '9'          | 09 10 11
+            7 8 K7   | p <> 'K7'        | 7 8
+            7 8 K7   | p IN ('7', 'K7') | 7 K7
+            7 8 K7   | p LIKE '7%'      | 7
+            """)
+    void aKeyStaysTextIfItIsPaddedOrThePipelineNeedsText(String values, String filter, String files)
+            throws IOException, SQLException {
+        for (String value : values.split(" ", -1)) {
+            write("n/p=" + value, value, "1 AS id");
+        }
+        Source source = pinned("FROM read_parquet('e/n/*/*.parquet') WHERE " + filter);
+        assertThat(namesIn(source)).isEqualTo(files);
+        assertThat(source.fields().get(1).type()).isEqualTo(Type.VARCHAR);
     }
 
     @Test
-    void aKeyKeepsTheTypeThatAllFoldersGiveIt() throws IOException, SQLException {
-        write("day=0/zone=a", "0a", "1 AS id");
-        assertThat(pinned("FROM $e WHERE day = '2027-01-02'").fields().get(1).type())
-                .isEqualTo(Type.VARCHAR);
+    void aRunThatSeesAllFoldersTakesNoTypeFromThoseRuledOut() throws IOException, SQLException {
+        write("day=2027-01-04/zone=9", "4n", "1 AS id");
+        countsFiles = true;
+        assertThatThrownBy(() -> pinned("FROM $e WHERE day = '2027-01-04'"))
+                .hasMessageContaining("hive_types = {'zone': 'VARCHAR'}");
+        assertThat(pinned("FROM read_parquet('e', hive_types = {'zone': 'VARCHAR'}) WHERE day = '2027-01-04'")
+                        .files())
+                .hasSize(7);
+        assertThat(pinned("SELECT id FROM $e WHERE day = '2027-01-04'").files()).hasSize(7);
+    }
+
+    @Test
+    void aRepeatPassesOverLaterFoldersWithoutAWantedRow() throws IOException, SQLException {
+        earlier = List.of("e/day=2027-01-02/zone=a/2a.parquet", "e/day=2027-01-02/zone=b/2b.parquet");
+        Files.createDirectories(input.resolve("e/day="));
+        Files.createDirectories(input.resolve("e/day=tmp"));
+        assertThat(namesIn(pinned("FROM $e WHERE day = DATE '2027-01-02'"))).isEqualTo("2a 2b");
+        write("day=tmp/zone=a", "tmp", "1 AS id");
+        assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02'"))).isEqualTo("2a 2b");
     }
 
     @Test
@@ -97,6 +164,17 @@ class FolderPruningTest {
             write("day=2027-01-" + day + "/zone=a", day + "a", "1 AS renamed");
         }
         assertThat(namesIn(pinned(query))).isEqualTo("2a 2b");
+    }
+
+    @Test
+    void noFolderIsRuledOutByAColumnThatItDoesNotGive() throws IOException {
+        Files.writeString(input.resolve("e/day=2027-01-01/a.csv"), "id,day\n1,2027-01-02\n");
+        Files.writeString(input.resolve("e/day=2027-01-02/a.csv"), "id,day\n2,2027-01-02\n");
+        Files.writeString(input.resolve("e/day=2027-01-03/a.csv"), "id\n");
+        assertThat(pinned(
+                                "FROM read_csv('e/*/a.csv', hive_partitioning = false, columns = {id: 'INT', day: 'DATE'}) WHERE day = '2027-01-02'")
+                        .files())
+                .hasSize(3);
     }
 
     @Test

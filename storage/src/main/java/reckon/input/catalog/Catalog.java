@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Database;
@@ -40,6 +41,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Type;
 import reckon.warehouse.Warehouse;
 
 /** Pins the input of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
@@ -52,11 +54,12 @@ public final class Catalog implements AutoCloseable {
     private final Database database = Database.borrowed();
     private final Map<SourceSpec, Source> pinned = new HashMap<>();
     private final Map<SourceSpec, List<String>> folders = new HashMap<>();
+    private final Map<SourceSpec, Map<String, Type>> keyTypes = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> delivered = new ConcurrentHashMap<>();
-    private final Map<SourceSpec, List<Source.Field>> folderKeys = new ConcurrentHashMap<>();
+    private final Map<SourceSpec, HivePartitions.Keys> folderKeys = new ConcurrentHashMap<>();
     private EarlierRuns published = (_, _) -> List.of();
     private final Map<SourceSpec, Source> outlines = new HashMap<>();
     private final Map<SourceSpec, TableSource> opened = new HashMap<>();
@@ -121,7 +124,8 @@ public final class Catalog implements AutoCloseable {
     }
 
     public synchronized Supplier<Collection<String>> earlierInput() {
-        return earlierInput;
+        Set<String> first = wanted;
+        return first == null ? earlierInput : () -> first;
     }
 
     /** Shares with other admissions which copies were seen to differ. Their record is fetched beside the survey. */
@@ -195,21 +199,36 @@ public final class Catalog implements AutoCloseable {
         }
     }
 
-    /** Whether a source with all these folders would have its keys in these types. */
-    public boolean keepsTypes(SourceSpec spec, List<Source.Field> keys, List<String> all) {
-        return HivePartitions.keepsTypes(keys, all, new ReadOptions(spec, database));
+    /** Of all folders, a readable file for each choice of columns and of the keys' types. Nothing is pinned. */
+    public List<String> unlikeFilesOf(SourceSpec spec) {
+        KeyTypes types = keyTypesOf(spec);
+        return Lists.map(
+                Lists.grouped(
+                        shared.survey(new SurveyRequest(input, spec)).files(),
+                        file -> List.of(file.layout(), types.kindOf(KeyFolders.folderOf(file.path())))),
+                alike -> alike.getLast().path());
     }
 
-    /** Before the source is foreseen or pinned. */
-    public synchronized void keepToFolders(SourceSpec spec, List<String> some) {
-        folders.put(spec, some);
+    public KeyTypes keyTypesOf(SourceSpec spec) {
+        return new KeyTypes(new ReadOptions(spec, database));
     }
 
-    /** Forgets what was pinned of only some folders. */
-    public synchronized void takeAllFolders(SourceSpec spec) {
-        if (folders.remove(spec) != null) {
-            pinned.remove(spec);
-        }
+    /** Forgets what was pinned of the source. Without folders, it has them all. */
+    public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some) {
+        some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
+        typeKeys(spec, Map.of());
+    }
+
+    /** Has the source pinned anew, with these types in place of those that its own folders show. */
+    public synchronized void typeKeys(SourceSpec spec, Map<String, Type> types) {
+        keyTypes.put(spec, types);
+        pinned.remove(spec);
+    }
+
+    /** Whether the folders to which a foreseen source is kept hold none of its files. */
+    public synchronized boolean findsNothing(SourceSpec spec) {
+        Survey survey = surveying.ofShared(requestFor(spec));
+        return survey.files().isEmpty() && survey.unreadable().isEmpty();
     }
 
     /** How long the machines took for the first survey, in words. Empty if there was none. */
@@ -294,14 +313,20 @@ public final class Catalog implements AutoCloseable {
      * Refuses a source that would read a file twice.
      *
      * @param listed whether the run names the files that it has
+     * @param mayPass whether the pipeline may take one of some rows of the source
      */
-    public void refuseCopies(Source source, boolean listed, InputFiles files) {
+    public void refuseCopies(Source source, boolean listed, Predicate<InputSite.Sample> mayPass, InputFiles files) {
         Pins pins = new Pins(source);
         Copies.refuse(
                 delivered.getOrDefault(source.spec(), List.of()),
-                folderKeys.getOrDefault(source.spec(), List.of()),
+                folderKeys.getOrDefault(source.spec(), HivePartitions.Keys.NONE),
                 source.spec().format(),
                 listed || source.fields().stream().anyMatch(field -> pins.isFilename(field.name())),
+                file -> Sampling.ofShortCsv(input, source, file.path())
+                        .map(request ->
+                                isOnMachines(source.spec()) ? machines.sample(request, 0) : shared.sample(request))
+                        .map(mayPass::test)
+                        .orElse(true),
                 files);
     }
 
@@ -337,9 +362,12 @@ public final class Catalog implements AutoCloseable {
                 spec,
                 AgreedFile.examples(files).stream().filter(AgreedFile::hasRows).toList());
         List<AgreedFile> keyed = HivePartitions.deciding(files);
-        List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);
-        links.requireOneValue(partitions);
-        folderKeys.put(spec, partitions);
+        List<Source.Field> partitions = Lists.map(
+                HivePartitions.fieldsOf(keyed, options),
+                key -> KeyTypes.retyped(key, keyTypes.getOrDefault(spec, Map.of())));
+        HivePartitions.Keys keys = HivePartitions.Keys.of(partitions, options);
+        links.requireOneValue(keys);
+        folderKeys.put(spec, keys);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
         doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, partitions, options));

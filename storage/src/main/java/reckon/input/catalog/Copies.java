@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.input.catalog.CopyNames.Pair;
 import reckon.input.csv.Unpacked.Start;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
-import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec.Format;
 
@@ -30,6 +30,8 @@ public final class Copies {
 
     /** So many equal rows show a copy, even if the last one then goes on otherwise. */
     private static final int TELLING_ROWS = 10;
+
+    private static final int MOST_NAMED = 8;
 
     static final String IF_BOTH_COUNT = "list both with --expect, or read the column that filename = true adds";
 
@@ -80,11 +82,16 @@ public final class Copies {
     }
 
     /**
-     * @param keys the columns that the source takes from its folders
      * @param toldApart whether the run says that each file counts, so that it takes a name or a hard link to doubt one
+     * @param counts whether a file may have a row that the pipeline takes
      */
     static void refuse(
-            List<AgreedFile> all, List<Source.Field> keys, Format format, boolean toldApart, InputFiles input) {
+            List<AgreedFile> all,
+            HivePartitions.Keys keys,
+            Format format,
+            boolean toldApart,
+            Predicate<PinnedFile> counts,
+            InputFiles input) {
         List<AgreedFile> files = all.stream().filter(AgreedFile::hasRows).toList();
         Map<String, String> folders = new HashMap<>();
         Function<PinnedFile, String> pathOf = file -> {
@@ -93,14 +100,21 @@ public final class Copies {
                             file.path().substring(0, name), folder -> HivePartitions.respelt(folder, keys))
                     + file.path().substring(name);
         };
-        refuseRelated(files, pathOf, format, input);
+        refuseRelated(files, pathOf, format, counts, input);
         if (!toldApart) {
-            refuseEqual(files, file -> keys.isEmpty() ? Map.of() : HivePartitions.keysOf(pathOf.apply(file)), input);
+            refuseEqual(
+                    files,
+                    file -> keys.fields().isEmpty() ? Map.of() : HivePartitions.keysOf(pathOf.apply(file)),
+                    counts,
+                    input);
         }
     }
 
     private static void refuseEqual(
-            List<AgreedFile> files, Function<PinnedFile, Map<String, String>> keysOf, InputFiles input) {
+            List<AgreedFile> files,
+            Function<PinnedFile, Map<String, String>> keysOf,
+            Predicate<PinnedFile> counts,
+            InputFiles input) {
         List<List<PinnedFile>> groups = Lists.grouped(
                         Lists.filter(files, file -> file.origin().glimpse() != 0),
                         file -> List.of(file.origin().glimpse(), keysOf.apply(file.file())))
@@ -109,21 +123,27 @@ public final class Copies {
                 .map(group -> Lists.map(group, AgreedFile::file))
                 .toList();
         for (List<PinnedFile> group : withEqualStarts(groups, START_BYTES, input)) {
-            // Two settle most groups, and spare reading the rest.
-            for (List<PinnedFile> some :
-                    List.of(group.subList(0, 2), group).stream().distinct().toList()) {
+            // A few settle most groups, and spare reading the rest.
+            for (List<PinnedFile> some : List.of(group.subList(0, Math.min(MOST_NAMED, group.size())), group).stream()
+                    .distinct()
+                    .toList()) {
                 withEqualStarts(List.of(some), Long.MAX_VALUE, input).stream()
+                        .filter(equal -> counts.test(equal.getFirst()))
                         .findFirst()
-                        .ifPresent(equal -> {
-                            throw new ReckonException(
-                                    DATA,
-                                    equal.get(1).path() + " is a copy of "
-                                            + equal.getFirst().path()
-                                            + ", so its rows would count twice. Remove one. If they should, "
-                                            + IF_BOTH_COUNT + ".");
-                        });
+                        .ifPresent(Copies::refuseAll);
             }
         }
+    }
+
+    private static void refuseAll(List<PinnedFile> equal) {
+        List<String> paths =
+                equal.stream().limit(MOST_NAMED).map(PinnedFile::path).toList();
+        String more = String.join(", ", paths.subList(2, paths.size()));
+        throw new ReckonException(
+                DATA,
+                paths.get(1) + " is a copy of " + paths.getFirst()
+                        + ", so its rows would count twice. Remove one. If they should, " + IF_BOTH_COUNT + "."
+                        + (more.isEmpty() ? "" : " The same holds for " + more + "."));
     }
 
     private static List<List<PinnedFile>> withEqualStarts(List<List<PinnedFile>> groups, long bytes, InputFiles input) {
@@ -145,7 +165,11 @@ public final class Copies {
 
     /** Where a name or a hard link suggests a copy, the bytes decide, however few they are. */
     private static void refuseRelated(
-            List<AgreedFile> files, Function<PinnedFile, String> pathOf, Format format, InputFiles input) {
+            List<AgreedFile> files,
+            Function<PinnedFile, String> pathOf,
+            Format format,
+            Predicate<PinnedFile> counts,
+            InputFiles input) {
         List<Pair> pairs = Stream.concat(
                         CopyNames.among(Lists.map(files, AgreedFile::file), pathOf).stream(), hardLinks(files, pathOf))
                 .filter(pair -> hasKeysOf(pathOf.apply(pair.original()), pathOf.apply(pair.copy()))
@@ -155,7 +179,7 @@ public final class Copies {
                 .toList();
         for (Pair pair : alike(startsOf(pairs, _ -> START_BYTES, input), input)) {
             List<Starts> whole = startsOf(List.of(pair), _ -> Long.MAX_VALUE, input);
-            if (!alike(whole, input).isEmpty()) {
+            if (!alike(whole, input).isEmpty() && counts.test(pair.original()) && counts.test(pair.copy())) {
                 boolean equal = whole.getFirst().haveOneLength();
                 throw new ReckonException(
                         DATA,

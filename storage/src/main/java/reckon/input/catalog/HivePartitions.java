@@ -50,6 +50,20 @@ public final class HivePartitions {
             .map(Type::of)
             .toList();
 
+    /** The columns that a source takes from its folders. */
+    record Keys(List<Source.Field> fields, List<String> declaredTexts) {
+        static final Keys NONE = new Keys(List.of(), List.of());
+
+        static Keys of(List<Source.Field> fields, ReadOptions options) {
+            return new Keys(
+                    fields,
+                    options.fields("hive_types").stream()
+                            .filter(field -> field.type().equals(Type.VARCHAR))
+                            .map(field -> Layout.keyOf(field.name()))
+                            .toList());
+        }
+    }
+
     private HivePartitions() {}
 
     /** The keys of a path, each with its value as the folder spells it. */
@@ -119,18 +133,20 @@ public final class HivePartitions {
     }
 
     /** A path with one spelling for all that may give a key the same value, such as {@code 04} and {@code 4}. */
-    static String respelt(String path, List<Source.Field> keys) {
+    static String respelt(String path, Keys keys) {
         return path.indexOf('=') < 0
                 ? path
                 : KEY_FOLDER.matcher(path).replaceAll(folder -> {
                     String spelled = folder.group(2);
-                    String value = keys.stream()
+                    String value = keys.fields().stream()
                             .filter(key -> key.name().equals(folder.group(1)))
                             .findFirst()
                             .flatMap(key -> exactText(spelled, key.type()))
                             .orElse(NULLS.contains(spelled) ? "NULL" : spelled);
-                    String plain = PADDING.matcher(Normalizer.normalize(value, Normalizer.Form.NFC))
-                            .replaceAll("");
+                    String text = Normalizer.normalize(value, Normalizer.Form.NFC);
+                    boolean isCode = keys.declaredTexts().contains(Layout.keyOf(folder.group(1)))
+                            || text.chars().anyMatch(Character::isLetter);
+                    String plain = isCode ? text : PADDING.matcher(text).replaceAll("");
                     return Matcher.quoteReplacement(folder.group(1) + "=" + URLEncoder.encode(plain, UTF_8));
                 });
     }
@@ -139,20 +155,18 @@ public final class HivePartitions {
         return TextType.of(type, Spelling.PLAIN, true).cast(text);
     }
 
-    /** Whether the keys would get these types from the values of all these folders too. */
-    static boolean keepsTypes(List<Source.Field> keys, List<String> folders, ReadOptions options) {
-        SortedMap<String, SortedSet<String>> values = new TreeMap<>();
-        folders.forEach(folder -> KeyFolders.keysOf(folder)
-                .forEach((key, value) ->
-                        values.computeIfAbsent(key, _ -> new TreeSet<>()).add(value)));
-        Set<String> declared = Set.copyOf(Lists.map(options.fields("hive_types"), field -> Layout.keyOf(field.name())));
-        return keys.stream()
-                .filter(key -> values.containsKey(key.name()) && !declared.contains(Layout.keyOf(key.name())))
-                .allMatch(key -> detected(values.getOrDefault(key.name(), new TreeSet<>()), options)
-                        .equals(key.type()));
+    public static boolean isNull(String spelled) {
+        return NULLS.contains(spelled);
     }
 
-    private static Type detected(Set<String> spelled, ReadOptions options) {
+    /** The keys that a folder gives a value other than NULL. */
+    static Map<String, String> valuesOf(String folder) {
+        Map<String, String> values = KeyFolders.keysOf(folder);
+        values.values().removeAll(NULLS);
+        return values;
+    }
+
+    static Type detected(Set<String> spelled, ReadOptions options) {
         return new TypeDetection(Spelling.PLAIN, options.flag("hive_types_autocast", true) ? DETECTED : List.of())
                 .typeOf(spelled.stream()
                         .filter(value -> !NULLS.contains(value))

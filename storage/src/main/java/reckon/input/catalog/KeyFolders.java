@@ -18,6 +18,7 @@ import reckon.input.site.InputSite;
 import reckon.input.store.Glob;
 import reckon.input.store.Store.Level;
 import reckon.plan.Lists;
+import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
 /** The folders named {@code key=value} of one source, which are looked into one level at a time. */
@@ -28,9 +29,6 @@ public final class KeyFolders {
     private static final int MOST_LOOKED_INTO = 256;
 
     private static final int MOST_LEVELS = 8;
-
-    /** Of the folders within one, in search of a file. */
-    private static final int MOST_TRIED = 16;
 
     private final InputSite site;
     private final String root;
@@ -65,12 +63,15 @@ public final class KeyFolders {
      */
     public Stream<String> examples() {
         List<String> folders = levelOf(glob.prefix()).folders().reversed();
-        return IntStream.concat(
-                        IntStream.iterate(0, back -> back < folders.size() - 1, back -> back + 1 + back / 2),
-                        IntStream.of(folders.size() - 1))
-                .filter(back -> back >= 0)
-                .mapToObj(back -> fileIn(folders.get(back), MOST_LEVELS))
-                .flatMap(Optional::stream);
+        return IntStream.iterate(0, back -> back < folders.size(), KeyFolders::nextStep)
+                .mapToObj(back -> folders.subList(back, Math.min(nextStep(back), folders.size())))
+                .flatMap(step -> step.stream()
+                        .flatMap(folder -> fileIn(folder, MOST_LEVELS).stream())
+                        .limit(1));
+    }
+
+    private static int nextStep(int back) {
+        return back + 1 + back / 2;
     }
 
     private Optional<String> fileIn(String folder, int depth) {
@@ -78,7 +79,6 @@ public final class KeyFolders {
         return level.folders().isEmpty() || depth == 1
                 ? Optional.ofNullable(level.file())
                 : level.folders().reversed().stream()
-                        .limit(MOST_TRIED)
                         .flatMap(inner -> fileIn(inner, depth - 1).stream())
                         .findFirst();
     }
@@ -90,7 +90,7 @@ public final class KeyFolders {
     /**
      * The folders that are left once some have been ruled out. Empty if none has.
      *
-     * @param keys those that the choice looks at
+     * @param keys those that the choice looks at, to which it may add
      * @param choice is given the folders of one level, and returns those that may hold a wanted row
      * @param needed files whose folders stay whatever it says
      */
@@ -121,6 +121,19 @@ public final class KeyFolders {
         }
         kept.addAll(open);
         return isNarrower ? Optional.of(kept.stream().sorted().toList()) : Optional.empty();
+    }
+
+    /** The folders in which the rows of a source lie. */
+    public static List<String> withRowsOf(Source source) {
+        return source.files().stream()
+                .filter(file -> file.rows() > 0)
+                .map(file -> folderOf(file.path()))
+                .distinct()
+                .toList();
+    }
+
+    public static String folderOf(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('/')));
     }
 
     /** The keys of all that a folder holds. */

@@ -49,11 +49,11 @@ final class Links {
     }
 
     /** Refuses a file whose paths give one of the source's keys two values. */
-    void requireOneValue(List<Source.Field> keys) {
+    void requireOneValue(HivePartitions.Keys keys) {
         for (Alias alias : aliases) {
             Map<String, String> own = HivePartitions.keysOf(HivePartitions.respelt(alias.path(), keys));
             Map<String, String> kept = HivePartitions.keysOf(HivePartitions.respelt(alias.kept(), keys));
-            for (Source.Field key : keys) {
+            for (Source.Field key : keys.fields()) {
                 String value = own.get(key.name());
                 if (value != null && !value.equals(kept.get(key.name()))) {
                     throw new ReckonException(

@@ -39,16 +39,27 @@ final class RepeatedHeader {
         return text.isEmpty() ? List.of() : splitter.texts(line.bytes);
     }
 
-    /** Whether a line that is no record differs from the header, and has two of its names, or one among words alone. */
+    /**
+     * Whether a line that is no record differs from the header, and has two of its names, or one among words alone.
+     * It is a record all the same if it has a number or date, which the header has not, and at most half of the names.
+     */
     static boolean mayBeAnother(String line, CsvDialect dialect) {
         List<String> header = Lists.map(namesOf(dialect), RepeatedHeader::plain);
         List<String> own = Lists.map(fieldsOf(line, dialect.syntax()), RepeatedHeader::plain);
         long shared = own.stream()
-                .filter(name -> header.contains(name) && name.chars().anyMatch(Character::isLetter))
+                .filter(name -> header.contains(name) && hasLetter(name))
                 .distinct()
                 .count();
         boolean onlyWords = own.size() > 1 && !own.contains("") && !EndLines.HAS_DIGIT.test(line);
-        return !own.equals(header) && shared >= (onlyWords ? 1 : 2);
+        boolean isRecord = own.size() == header.size()
+                && header.stream().allMatch(RepeatedHeader::hasLetter)
+                && own.stream().anyMatch(field -> !hasLetter(field) && EndLines.HAS_DIGIT.test(field))
+                && 2 * shared <= header.size();
+        return !own.equals(header) && shared >= (onlyWords ? 1 : 2) && !isRecord;
+    }
+
+    private static boolean hasLetter(String text) {
+        return text.chars().anyMatch(Character::isLetter);
     }
 
     private static String plain(String name) {

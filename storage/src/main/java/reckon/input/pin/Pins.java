@@ -212,7 +212,7 @@ public final class Pins {
         SortedMap<String, String> constants =
                 new TreeMap<>(TableSource.Extras.of(source, file).constants());
         SortedMap<String, String> folderKeys = new TreeMap<>();
-        if (Boolean.parseBoolean(entry(HIVE))) {
+        if (readsFolderKeys()) {
             HivePartitions.keysOf(pinned.path()).forEach((name, value) -> folderKeys.put(Layout.keyOf(name), value));
         }
         if (source.dialect().containsKey(FILENAME)) {
@@ -242,6 +242,10 @@ public final class Pins {
             DECODED.clear();
         }
         return DECODED.computeIfAbsent(json, _ -> Json.TEXT.readValue(json, Layout.class));
+    }
+
+    public boolean readsFolderKeys() {
+        return Boolean.parseBoolean(entry(HIVE));
     }
 
     private String entry(String key) {

@@ -2,10 +2,13 @@ package reckon.input.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import reckon.input.pin.Pins;
 import reckon.input.site.InputSite.SampleRequest;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
 
 /** A sample is the start of a few pieces, evenly spaced by rows. Reading further into a piece costs all before it. */
 public final class Sampling {
@@ -13,6 +16,9 @@ public final class Sampling {
 
     private static final int ROWS = 16_384;
     private static final int MAX_WHOLE_FILES = 32;
+
+    private static final int SHORT_ROWS = 10;
+    private static final int SHORT_BYTES = 4096;
 
     private static final long SOURCE_BYTES = 16 << 20;
     private static final long RUN_BYTES = 256 << 20;
@@ -41,6 +47,16 @@ public final class Sampling {
                         rows,
                         bytes))
                 .toList();
+    }
+
+    /** For all records of a file, if that is CSV of a few lines. */
+    public static Optional<SampleRequest> ofShortCsv(String root, Source source, String path) {
+        return Optional.of(new Pins(source)
+                        .get(Lists.map(source.files(), PinnedFile::path).indexOf(path)))
+                .filter(pin -> pin.format() == SourceSpec.Format.CSV
+                        && !source.fields().isEmpty())
+                .filter(pin -> pin.file().rows() <= SHORT_ROWS && pin.file().bytes() <= SHORT_BYTES)
+                .map(pin -> new SampleRequest(root, false, pin, source.fields(), 0, ROWS, SOURCE_BYTES));
     }
 
     private static List<Place> everyFile(Source source) {

@@ -15,18 +15,14 @@ public enum DayOrder {
 
     private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)([-/.])(\\d\\d?)\\2(\\d{4})([ T].*)?");
 
-    /** Every column of every file is asked, so one of other texts is soon given up. */
-    private static final int MOST_OTHER_TEXTS = 12;
-
     /** What the valid dates with a day above 12 show. */
     public static DayOrder shownBy(Iterator<String> texts) {
         DayOrder order = UNKNOWN;
-        boolean hasDates = false;
-        for (int seen = 0; texts.hasNext() && (hasDates || seen < MOST_OTHER_TEXTS); seen++) {
-            Matcher date = YEAR_LAST.matcher(texts.next());
+        Matcher date = YEAR_LAST.matcher("");
+        while (texts.hasNext()) {
+            date.reset(texts.next());
             if (date.matches() && !hasDots(date)) {
                 order = order.and(shownBy(date));
-                hasDates = true;
             }
         }
         return order;

@@ -29,6 +29,7 @@ final class TimeFormats {
             Pattern.compile("|%Y-%-?m-%-?d([ T]%-?H:%-?M(:%-?S.*)?)?|(%-?[dmybB]|%Y[/.]?%-?m).*");
 
     private static final Pattern MONTH_DAY_YEAR = Pattern.compile("%-?m[^%]*%-?d[^%]*%[Yy]");
+    private static final Pattern DAY_MONTH_YEAR = Pattern.compile("%-?d[^%]*%-?m[^%]*%[Yy]");
     private static final Pattern YEAR_DAY_MONTH = Pattern.compile("%Y[^%]*%-?d[^%]*%-?m");
 
     private static final Pattern SPELLED_ZONE =
@@ -61,6 +62,13 @@ final class TimeFormats {
                 || order.matcher(spelling.timestampFormat()).find();
     }
 
+    /** That of the formats of dates and timestamps. */
+    static DayOrder declaredOrder(Spelling spelling) {
+        return isDeclared(MONTH_DAY_YEAR, spelling)
+                ? DayOrder.MONTH_FIRST
+                : isDeclared(DAY_MONTH_YEAR, spelling) ? DayOrder.DAY_FIRST : DayOrder.UNKNOWN;
+    }
+
     /** Those that a date may have, with or without a time. The given format comes first. */
     static List<Pattern> ofDates(String format, Spelling spelling) {
         List<Pattern> patterns = new ArrayList<>(format.isEmpty() ? List.of() : List.of(of(format)));
@@ -71,10 +79,11 @@ final class TimeFormats {
             if (!isDeclared(MONTH_DAY_YEAR, spelling)) {
                 patterns.add(DOTTED);
             }
-            switch (spelling.order()) {
-                case DAY_FIRST -> patterns.add(DAY_FIRST);
-                case MONTH_FIRST -> patterns.add(MONTH_FIRST);
-                case UNKNOWN, BOTH -> {}
+            if (spelling.order() == DayOrder.DAY_FIRST && !isDeclared(MONTH_DAY_YEAR, spelling)) {
+                patterns.add(DAY_FIRST);
+            }
+            if (spelling.order() == DayOrder.MONTH_FIRST && !isDeclared(DAY_MONTH_YEAR, spelling)) {
+                patterns.add(MONTH_FIRST);
             }
         }
         return patterns;

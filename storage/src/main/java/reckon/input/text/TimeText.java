@@ -53,7 +53,9 @@ final class TimeText {
     }
 
     static boolean contradictsOrder(Type type, Spelling spelling, String text) {
-        return format(type, spelling).isEmpty() && spelling.order().isContradictedBy(text);
+        return format(type, spelling).isEmpty()
+                && (spelling.order().isContradictedBy(text)
+                        || TimeFormats.declaredOrder(spelling).isContradictedBy(text));
     }
 
     @Nullable

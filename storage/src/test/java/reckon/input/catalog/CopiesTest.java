@@ -36,7 +36,7 @@ class CopiesTest extends InputFixture {
                     List.of(globs),
                     new TreeMap<>(options),
                     false));
-            catalog.refuseCopies(source, listed, new InputFiles(root, input.site, new TreeMap<>()));
+            catalog.refuseCopies(source, listed, _ -> true, new InputFiles(root, input.site, new TreeMap<>()));
             return source.files().stream().map(Source.PinnedFile::path).toList();
         }
     }
@@ -96,12 +96,28 @@ class CopiesTest extends InputFixture {
 
     @Test
     void emptyFilesAndEqualFilesUnderOtherKeysAreNoCopies() throws Exception {
-        for (String key : List.of("1", "-1", "10", "1.5", "1.05")) {
+        for (String key : List.of("1", "-1", "10", "1.5", "1.05", "A1", "A01")) {
             write("k=" + key + "/a.csv", "id\n1\n");
             write("k=" + key + "/b.csv", "id\n");
             write("k=" + key + "/c.csv", "id\n");
         }
-        assertThat(admitted("**")).hasSize(15);
+        assertThat(admitted("**")).hasSize(21);
+    }
+
+    @Test
+    void keysThatAreDeclaredAsTextDifferByAZero() throws Exception {
+        write("k=1/a.csv", "id\n1\n");
+        write("k=01/a.csv", "id\n1\n");
+        assertThat(admitted(false, Map.of("hive_types", "{k: 'VARCHAR'}"), "**"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aRefusalNamesAllOfAFewEqualFiles() throws Exception {
+        for (String name : List.of("a.csv", "b.csv.gz", "C.CSV")) {
+            write("ev/" + name, "id\n1\n");
+        }
+        assertFails(DATA, () -> admitted("ev"), "ev/a.csv", "ev/b.csv.gz", "ev/C.CSV");
     }
 
     @ParameterizedTest

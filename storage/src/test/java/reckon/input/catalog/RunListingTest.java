@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +46,7 @@ class RunListingTest extends InputFixture {
             input.write(path, "id\n1\n");
         }
         try (Catalog catalog = catalog()) {
-            catalog.keepToFolders(Input.spec("ev/*/a.csv"), List.of("ev/day=1"));
+            catalog.keepToFolders(Input.spec("ev/*/a.csv"), Optional.of(List.of("ev/day=1")));
             assertThat(pathsOf(catalog.pin(Input.spec("ev/*/a.csv")))).containsExactly("ev/day=1/a.csv");
             assertThat(pathsOf(catalog.pin(Input.spec("ev/*/*.csv")))).isEqualTo(all);
         }

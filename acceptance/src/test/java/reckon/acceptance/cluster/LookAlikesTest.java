@@ -1,4 +1,4 @@
-package reckon.acceptance.known;
+package reckon.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reckon.acceptance.cluster.Reckon;
-import reckon.acceptance.cluster.RunningCluster;
 
-/** Folder keys, records and names that are taken for something else. */
+/** Folder keys, files and records that must not be taken for something else. */
 class LookAlikesTest {
     private static RunningCluster cluster;
 
@@ -44,17 +42,15 @@ class LookAlikesTest {
                         root + "-named",
                         sql.replace(root + "/*", root + "/period=" + wanted).formatted("")))
                 .containsExactly("1,900", "2,1000");
-        List<String> found = rows(root + "-after", sql.formatted(""));
-        ExpectedToFail.because(
-                "the last folder gives the key another type, so none is left out",
-                () -> assertThat(found).containsExactly("1,900", "2,1000"));
+        assertThat(rows(root + "-after", sql.formatted(""))).containsExactly("1,900", "2,1000");
     }
 
     @Test
     void accountsThatDifferByAZeroAreNoCopies() throws IOException {
         cluster.writeInput("fees/account=A1/fees.csv", "SELECT 5 AS fee");
         cluster.writeInput("fees/account=A01/fees.csv", "SELECT 5 AS fee");
-        isRefused("accounts", "CREATE TABLE t AS FROM read_csv('fees/*/fees.csv', header = true)", "account=A01");
+        assertThat(rows("accounts", "CREATE TABLE t AS FROM read_csv('fees/*/fees.csv', header = true)"))
+                .containsExactly("5,A01", "5,A1");
     }
 
     @Test
@@ -62,24 +58,27 @@ class LookAlikesTest {
         Files.writeString(
                 Files.createDirectories(cluster.input()).resolve("words.csv"),
                 "id,kind,unit,fee,kg\n1,fee,kg,5,1\n2,fee,kg,n/a,2\n3,fee,kg,6,3\n");
-        isRefused(
-                "words",
-                "CREATE TABLE t AS FROM read_csv('words.csv', header = true, types = {fee: 'INT'}, store_rejects = true)",
-                "header");
+        assertThat(
+                        rows(
+                                "words",
+                                "CREATE TABLE t AS SELECT id, fee FROM read_csv('words.csv', header = true, types = {fee: 'INT'}, store_rejects = true)"))
+                .containsExactly("1,5", "3,6");
     }
 
     @Test
-    void aScalarMacroHidesNoTableFunction() {
-        isRefused(
-                "macro",
-                "CREATE MACRO range(x) AS x + 1; CREATE TABLE t AS SELECT a FROM (SELECT 1 AS a), range(3)",
-                "range");
-    }
-
-    private static void isRefused(String key, String sql, String word) {
-        Reckon.Result result = cluster.run(key, sql);
-        assertThat(result.json().path("error").asString(word)).contains(word);
-        ExpectedToFail.because("a sound run is refused", () -> result.expect(0));
+    void equalFilesOfIdleDepotsAreNoCopiesUnlessARowOfThemCounts() throws IOException {
+        Path folder = Files.createDirectories(cluster.input().resolve("idle"));
+        Files.writeString(folder.resolve("bonn.csv"), "kind,fee\nD,5\nT,1\n");
+        for (String depot : List.of("kiel", "kiel-nord", "ulm")) {
+            Files.writeString(folder.resolve(depot + ".csv"), "kind,fee\nT,0\n");
+        }
+        String sql = "CREATE TABLE t AS SELECT fee FROM read_csv('idle/*.csv') WHERE kind ";
+        assertThat(rows("idle", sql + "= 'D'")).containsExactly("5");
+        assertThat(cluster.run("trailers", sql + "= 'T'").json().path("error").asString())
+                .contains("is a copy of");
+        Files.copy(folder.resolve("bonn.csv"), folder.resolve("upload.csv"));
+        assertThat(cluster.run("twice", sql + "= 'D'").json().path("error").asString())
+                .contains("idle/upload.csv is a copy of idle/bonn.csv");
     }
 
     private static List<String> rows(String key, String sql) {

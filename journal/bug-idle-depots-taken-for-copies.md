@@ -1,0 +1,13 @@
+# The equal files of idle depots were refused as copies
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Two depots that sent only a header and the trailer `T,0` stopped the night.
+
+**Cause.** Any line below the header counted as a row, though the pipeline's filter drops it.
+
+**Fix.** Equal CSV files of up to ten lines are read, and pass if the conditions on text of the source's filter let no line through. That needs no list of words for trailers, which was the first idea.
+
+**Test.** `LookAlikesTest.equalFilesOfIdleDepotsAreNoCopiesUnlessARowOfThemCounts`.
+
+**What stays.** `a.csv`, `b.csv.gz` and `C.CSV` with one equal record are still refused, where 0.9.0 read three rows. Nothing tells them from [a small file that was sent twice](bug-small-file-sent-twice.md), and a second bill is worse. The refusal now names all three (`CopiesTest.aRefusalNamesAllOfAFewEqualFiles`).
