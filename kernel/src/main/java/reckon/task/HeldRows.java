@@ -25,6 +25,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Deferred;
 import reckon.columns.Pages;
+import reckon.columns.Vector;
 
 /**
  * Rows that can be read many times, always in the order in which they were added. They stay in memory while the budget
@@ -36,18 +37,29 @@ final class HeldRows implements AutoCloseable {
 
         record Dropped() implements Part {}
 
-        /** A page for each column, so that a reader decodes only its own. */
-        record OnDisk(int rows, List<Page> columns) implements Part {}
+        /**
+         * Batches that follow each other in the file, so that the heap does not grow with them. Each has a {@link Head},
+         * and then a page for each column, so that a reader decodes only its own.
+         */
+        record OnDisk(long offset, long end, long batches, int columns) implements Part {}
     }
 
-    private record Page(long offset, int length, long checksum) {}
+    private record Page(long offset, int length, int checksum) {}
+
+    /** @param end the offset behind the last page */
+    private record Head(int rows, List<Page> pages, long end) {
+        /** The rows, each page's length and checksum, and the checksum of those. */
+        static int bytesFor(int columns) {
+            return (2 + 2 * columns) * Integer.BYTES;
+        }
+    }
 
     private final MemoryBudget.Share share;
     private final Supplier<Path> folder;
     private final List<Part> parts = new ArrayList<>();
     private @Nullable FileChannel file;
     private long rows;
-    private long spilledBytes;
+    private long fileBytes;
     private boolean closed;
 
     HeldRows(MemoryBudget.Share share, Supplier<Path> folder) {
@@ -58,13 +70,25 @@ final class HeldRows implements AutoCloseable {
     void add(Batch batch) {
         Batch held = Deferred.toHold(batch);
         boolean fits = share.resize(share.bytes() + Deferred.heldBytes(held));
-        parts.add(fits ? new Part.InMemory(held) : write(batch));
+        append(fits ? new Part.InMemory(held) : write(batch));
         rows += batch.rows();
     }
 
     void addOnDisk(Batch batch) {
-        parts.add(write(batch));
+        append(write(batch));
         rows += batch.rows();
+    }
+
+    private void append(Part part) {
+        if (part instanceof Part.OnDisk next
+                && !parts.isEmpty()
+                && parts.getLast() instanceof Part.OnDisk last
+                && last.end() == next.offset()
+                && last.columns() == next.columns()) {
+            parts.set(parts.size() - 1, new Part.OnDisk(last.offset(), next.end(), last.batches() + 1, last.columns()));
+        } else {
+            parts.add(part);
+        }
     }
 
     long rows() {
@@ -72,7 +96,7 @@ final class HeldRows implements AutoCloseable {
     }
 
     long spilledBytes() {
-        return spilledBytes;
+        return fileBytes;
     }
 
     HeldRows addAll(BatchStream more) {
@@ -95,29 +119,41 @@ final class HeldRows implements AutoCloseable {
      */
     BatchStream read(boolean dropping, int @Nullable [] columns) {
         return new BatchStream() {
-            private int next;
+            private int position;
+            private long batchesRead;
+            private long nextOffset;
 
             @Override
             public @Nullable Batch next() {
                 if (closed) {
                     throw new IllegalStateException("Rows were read after they had been dropped");
                 }
-                if (next == parts.size()) {
-                    return null;
+                // The last part may still grow, so the reader stays on it.
+                if (parts.isEmpty()
+                        || batchesRead == (parts.get(position) instanceof Part.OnDisk disk ? disk.batches() : 1)) {
+                    if (position + 1 >= parts.size()) {
+                        return null;
+                    }
+                    position++;
+                    batchesRead = 0;
                 }
-                int position = next++;
+                boolean isFirst = batchesRead++ == 0;
                 return switch (parts.get(position)) {
                     case Part.InMemory(Batch batch) -> {
                         Batch all = Deferred.toHold(dropping ? drop(position, batch) : batch);
                         yield columns == null ? all : Batches.pick(all, columns);
                     }
                     case Part.Dropped _ -> throw new IllegalStateException("Rows were read after their last reader");
-                    case Part.OnDisk(int count, List<Page> pages) -> {
+                    case Part.OnDisk disk -> {
+                        Head head = headAt(isFirst ? disk.offset() : nextOffset, disk.columns());
+                        nextOffset = head.end();
+                        List<Page> pages = head.pages();
                         Stream<Page> wanted = columns == null
                                 ? pages.stream()
                                 : Arrays.stream(columns).mapToObj(pages::get);
                         yield new Batch(
-                                count, wanted.map(page -> load(page).vector(0)).toList());
+                                head.rows(),
+                                wanted.map(page -> load(page).vector(0)).toList());
                     }
                 };
             }
@@ -136,52 +172,79 @@ final class HeldRows implements AutoCloseable {
     }
 
     private Part write(Batch batch) {
-        return new Part.OnDisk(
-                batch.rows(),
-                batch.vectors().stream()
-                        .map(vector -> write(Pages.encode(new Batch(batch.rows(), List.of(vector)))))
-                        .toList());
-    }
-
-    private Page write(byte[] page) {
+        int columns = batch.vectors().size();
+        ByteBuffer head = ByteBuffer.allocate(Head.bytesFor(columns)).putInt(batch.rows());
         try {
             if (file == null) {
                 // On Unix the name goes at once, so not even a killed worker leaves the file behind.
                 Path path = folder.get().resolve("rows-" + UUID.randomUUID());
                 file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
             }
-            long offset = file.position();
-            spilledBytes += page.length;
-            for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {
-                file.write(bytes);
+            long offset = fileBytes;
+            fileBytes += head.capacity();
+            for (Vector vector : batch.vectors()) {
+                byte[] page = Pages.encode(new Batch(batch.rows(), List.of(vector)));
+                head.putInt(page.length).putInt(checksum(page, page.length));
+                writeAt(fileBytes, page);
+                fileBytes += page.length;
             }
-            return new Page(offset, page.length, checksum(page));
+            writeAt(offset, head.putInt(checksum(head.array(), head.position())).array());
+            return new Part.OnDisk(offset, fileBytes, 1, columns);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void writeAt(long offset, byte[] content) throws IOException {
+        for (ByteBuffer bytes = ByteBuffer.wrap(content); bytes.hasRemaining(); ) {
+            Objects.requireNonNull(file).write(bytes, offset + bytes.position());
+        }
+    }
+
+    private Head headAt(long offset, int columns) {
+        ByteBuffer head = ByteBuffer.wrap(readAt(offset, Head.bytesFor(columns)));
+        int checked = head.capacity() - Integer.BYTES;
+        requireSound(head.array(), checked, head.getInt(checked));
+        int count = head.getInt();
+        List<Page> pages = new ArrayList<>(columns);
+        long end = offset + head.capacity();
+        for (int column = 0; column < columns; column++) {
+            pages.add(new Page(end, head.getInt(), head.getInt()));
+            end += pages.getLast().length();
+        }
+        return new Head(count, pages, end);
     }
 
     private Batch load(Page part) {
-        byte[] page = new byte[part.length()];
+        byte[] page = readAt(part.offset(), part.length());
+        requireSound(page, page.length, part.checksum());
+        return Pages.decode(page);
+    }
+
+    private byte[] readAt(long offset, int length) {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
         try {
-            for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {
-                if (Objects.requireNonNull(file).read(bytes, part.offset() + bytes.position()) < 0) {
+            while (bytes.hasRemaining()) {
+                if (Objects.requireNonNull(file).read(bytes, offset + bytes.position()) < 0) {
                     throw new EOFException("A scratch file is shorter than what was written to it");
                 }
-            }
-            if (checksum(page) != part.checksum()) {
-                throw new IOException("A scratch file does not hold what was written to it");
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return Pages.decode(page);
+        return bytes.array();
     }
 
-    private static long checksum(byte[] page) {
+    private static void requireSound(byte[] bytes, int length, int expected) {
+        if (checksum(bytes, length) != expected) {
+            throw new UncheckedIOException(new IOException("A scratch file does not hold what was written to it"));
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(page);
-        return checksum.getValue();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
     }
 
     @Override
