@@ -23,7 +23,8 @@ final class HistoryLog {
     private static final int DIGITS = 10;
     private static final long NONE = -1;
 
-    private record Version(long number, History history) {}
+    /** @param isOutdated whether its files must be {@linkplain SnapshotWriter#copy copied} before readers get them */
+    private record Version(long number, History history, boolean isOutdated) {}
 
     private final Namespace namespace;
     private final Warehouse warehouse;
@@ -59,8 +60,8 @@ final class HistoryLog {
 
     /** Its current snapshot is the ledger as it stood at some time during this call. */
     private History current() {
-        History history = latest().history;
-        return history.shows(ledger.now(namespace.path())) ? history : advance(NONE);
+        Version last = latest();
+        return !last.isOutdated && last.history.shows(ledger.now(namespace.path())) ? last.history : advance(NONE);
     }
 
     /** As {@link #current}, but it lists the files first. If one is lost, all are made again, without the earlier snapshots. */
@@ -75,7 +76,8 @@ final class HistoryLog {
             Version last = latest();
             Ledger.Moment moment = ledger.now(namespace.path());
             History before = last.number == broken ? last.history.withoutSnapshots() : last.history;
-            if (before.shows(moment)) {
+            boolean copies = last.isOutdated && last.number != broken;
+            if (!copies && before.shows(moment)) {
                 return before;
             }
             ledger.requireOwnWarehouse();
@@ -83,8 +85,9 @@ final class HistoryLog {
             String prefix = name + "-"
                     + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
             long id = last.history.nextId(System.currentTimeMillis());
-            History next = new SnapshotWriter(warehouse, address, manifests, id, prefix).write(before, moment);
-            if (versions.create(name, History.FORMAT.pack(next))) {
+            SnapshotWriter writer = new SnapshotWriter(warehouse, address, manifests, id, prefix);
+            History next = writer.write(before, moment);
+            if (versions.create(name, History.FORMAT.pack(copies ? writer.copy(next) : next))) {
                 // After a long pause the number may be that of a version which has been swept away.
                 return latest().history;
             }
@@ -96,16 +99,27 @@ final class HistoryLog {
         List<Long> numbers = numbers();
         if (numbers.isEmpty()) {
             cached = null;
-            return new Version(0, History.empty(place));
+            return new Version(0, History.empty(place), false);
         }
         Version known = cached;
         if (known == null || known.number != numbers.getLast()) {
             History stored = read(numbers.getLast());
             // In a warehouse that was moved or copied, the files would lead readers to the original.
-            known = new Version(numbers.getLast(), stored.place().equals(place) ? stored : History.empty(place));
+            History history = stored.place().equals(place) ? stored : History.empty(place);
+            known = new Version(numbers.getLast(), history, isOutdated(history));
             cached = known;
         }
         return known;
+    }
+
+    /** If any manifest is from an earlier release, the oldest is. */
+    private boolean isOutdated(History history) {
+        return history.runs().stream()
+                .flatMap(run -> run.parts().values().stream())
+                .filter(part -> part.files() > 0)
+                .findFirst()
+                .flatMap(part -> manifests.parse(part.manifest(), Manifests::namesSnapshot))
+                .orElse(false);
     }
 
     private List<Long> numbers() {

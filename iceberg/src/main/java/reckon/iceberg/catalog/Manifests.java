@@ -1,5 +1,10 @@
 package reckon.iceberg.catalog;
 
+import java.io.ByteArrayInputStream;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.file.DataFileStream;
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -39,6 +44,8 @@ final class Manifests {
     private static final org.apache.avro.Schema LIST_ENTRY =
             AvroSchemaUtil.convert(ManifestFile.schema(), "manifest_file");
 
+    private static final String ENTRY_SNAPSHOT = "snapshot_id";
+
     private Manifests() {}
 
     /** Without a scheme, Spark would look in its default file system. No reader decodes the path. */
@@ -71,6 +78,33 @@ final class Manifests {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    /** As releases up to 0.11.0 wrote it. A reader of changes then skips its files wherever a list gives another snapshot. */
+    static boolean namesSnapshot(InputStream manifest) throws IOException {
+        InputStream whole = new ByteArrayInputStream(manifest.readAllBytes());
+        try (DataFileStream<GenericRecord> entries = new DataFileStream<>(whole, new GenericDatumReader<>())) {
+            return entries.hasNext() && entries.next().get(ENTRY_SNAPSHOT) != null;
+        } catch (IOException | AvroRuntimeException _) {
+            // A damaged one fails the readers of its own table, and must not stop the others.
+            return false;
+        }
+    }
+
+    static byte[] withoutSnapshots(InputStream manifest) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        try (DataFileStream<GenericRecord> entries = new DataFileStream<>(manifest, new GenericDatumReader<>());
+                DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            entries.getMetaKeys().stream()
+                    .filter(key -> !DataFileWriter.isReservedMeta(key))
+                    .forEach(key -> writer.setMeta(key, entries.getMeta(key)));
+            writer.setCodec(CodecFactory.deflateCodec(1)).create(entries.getSchema(), out);
+            for (GenericRecord entry : entries) {
+                entry.put(ENTRY_SNAPSHOT, null);
+                writer.append(entry);
+            }
         }
         return out.toByteArray();
     }

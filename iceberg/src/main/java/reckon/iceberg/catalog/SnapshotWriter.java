@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import reckon.plan.ReckonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +44,41 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 .toList();
         History after =
                 before.after(moment, id, prefix, Parallel.map(runs, AT_ONCE, run -> add(run, layouts)), layouts);
+        writeLists(after, after.current());
+        return after;
+    }
+
+    private void writeLists(History history, History.Snapshot snapshot) {
         var _ = Parallel.map(
-                List.copyOf(after.tables().keySet()),
+                List.copyOf(history.tablesIn(snapshot).keySet()),
                 AT_ONCE,
                 table -> folder.create(
-                        Manifests.listName(after.current(), table),
-                        Manifests.list(after.current(), after.sharesOf(table, after.current()), folder)));
-        return after;
+                        Manifests.listName(snapshot, table),
+                        Manifests.list(snapshot, history.sharesOf(table, snapshot), folder)));
+    }
+
+    /** The same snapshots in new files, of which no manifest {@linkplain Manifests#namesSnapshot names a snapshot}. */
+    History copy(History old) {
+        List<History.Snapshot> snapshots = Lists.map(
+                old.snapshots(),
+                snapshot -> new History.Snapshot(
+                        snapshot.id(), snapshot.parentId(), snapshot.tag(), snapshot.prefix() + "-" + prefix));
+        History copy = new History(old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, this::copy), old.layouts());
+        snapshots.forEach(snapshot -> writeLists(copy, snapshot));
+        return copy;
+    }
+
+    private History.Member copy(History.Member run) {
+        SortedMap<String, History.Part> parts = new TreeMap<>();
+        run.parts().forEach((table, part) -> {
+            byte[] manifest = folder.parse(part.manifest(), Manifests::withoutSnapshots)
+                    .orElseThrow(() -> new ReckonException(
+                            ReckonException.Kind.TRANSIENT, folder.locationOf(part.manifest()) + " has vanished"));
+            String name = Manifests.manifestName(prefix + "-" + run.addedBy(), run.id(), table);
+            var _ = folder.create(name, manifest);
+            parts.put(table, new History.Part(part.layout(), part.files(), part.rows(), part.bytes(), name, manifest.length));
+        });
+        return new History.Member(run.id(), run.key(), run.addedBy(), run.removedBy(), parts);
     }
 
     /** All files of one table of a run have the same columns. */

@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import java.util.stream.StreamSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -250,6 +251,7 @@ class NamespacesTest {
 
         publish("night-next", "1 AS v");
 
+        namespaces.sweep();
         Object body = new RestCatalog(newLeader(), warehouse.toString())
                 .table("billing", "invoices")
                 .body();
@@ -263,9 +265,32 @@ class NamespacesTest {
         assertThat(invoices.currentSnapshot().parentId())
                 .isEqualTo(stored.current().id());
         assertThat(invoices.currentSnapshot().summary()).containsEntry("total-records", "6");
-        assertThat(invoices.snapshots())
-                .allSatisfy(snapshot -> assertThat(Path.of(URI.create(snapshot.manifestListLocation())))
-                        .exists());
+        for (Snapshot snapshot : invoices.snapshots()) {
+            assertThat(rowsAddedBy(snapshot)).hasToString(snapshot.summary().get("added-records"));
+        }
+    }
+
+    /** As Spark's changes count them: the entries that have the snapshot's id, in the manifests that have it too. */
+    private static long rowsAddedBy(Snapshot snapshot) throws IOException {
+        long rows = 0;
+        Long id = snapshot.snapshotId();
+        for (GenericRecord manifest : recordsOf(snapshot.manifestListLocation())) {
+            if (id.equals(manifest.get("added_snapshot_id"))) {
+                Path name = Path.of(manifest.get("manifest_path").toString()).getFileName();
+                for (GenericRecord entry : recordsOf(URI.create(snapshot.manifestListLocation()).resolve(name.toString()).toString())) {
+                    if (entry.get("snapshot_id") == null || id.equals(entry.get("snapshot_id"))) {
+                        rows += (long) ((GenericRecord) entry.get("data_file")).get("record_count");
+                    }
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static List<GenericRecord> recordsOf(String location) throws IOException {
+        try (var records = new DataFileReader<GenericRecord>(new File(URI.create(location)), new GenericDatumReader<>())) {
+            return StreamSupport.stream(records.spliterator(), false).toList();
+        }
     }
 
     @Test
