@@ -5,5 +5,8 @@
 - **Cause.** DuckDB 2.0 compares each row that has a NULL with all rows of the other side.
 - **Fix.** `RowMarks` groups the rows of each side by where their NULLs are, and joins each pair of groups by hash on the other columns.
 - **What lost.** Release 0.5.0 wrote that as SQL, with a join for every pattern that could occur. Those are 2^n, so it stopped at four columns. In Java only the patterns that do occur cost anything.
-- **Cost.** The right side is hashed once for each pattern on the left. Rows with a list or struct among the columns are still compared in pairs.
+- **Cost.** The right side is hashed once for each pattern on the left.
+- **Lists and structs** were left out at first, and a reviewer (a model) measured 39 s against 1.2 s. `KeyTable` could hash them all along, and a NULL inside
+  one is a value, as there. Only a row within the row, as in `(a, (b, c))`, stays with DuckDB: hashing it changed 127 answers of the test,
+  since DuckDB takes an inner NULL for unknown only if an outer field is NULL too.
 - **Test.** `LargeGroupsTest.rowsWithNullsAreNotComparedInPairs`

@@ -1,5 +1,8 @@
 package reckon.task;
 
+import reckon.sql.Types;
+import reckon.plan.Type;
+import reckon.plan.Column;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -47,7 +50,12 @@ final class RowMarks {
         return join.kind() == Rel.JoinKind.MARK
                 && join.keys().stream().filter(key -> !key.nullsEqual()).count()
                         > (join.condition().equals(Expr.Literal.TRUE) ? 1 : 0)
-                && Joins.hasFlatKeys(join);
+                && join.leftKeys().stream().map(Column::type).noneMatch(RowMarks::holdsRow);
+    }
+
+    /** A NULL in a list or struct is a value, but DuckDB can take one in a row within the row for unknown. */
+    private static boolean holdsRow(Type type) {
+        return Types.isTuple(type) || type.children().stream().anyMatch(RowMarks::holdsRow);
     }
 
     /** @param leftKeys canonical */

@@ -168,13 +168,16 @@ class LargeGroupsTest {
                        (a, a, b, c) IN (SELECT a, k, b, c FROM few WHERE k < 5) AS four,
                        (a, k) IN (SELECT a, a FROM few WHERE id < 4) AS repeated,
                        (a, b, c, k % 2, nullif(id % 3, 0)) IN (SELECT a, b, c, k % 2, nullif(k % 3, 0) FROM few WHERE id < 40) AS five,
+                       (a, [b, NULL]) IN (SELECT a, [b, NULL] FROM few WHERE id < 20) AS with_list,
+                       (a, if(k > 3, {b: b, c: [c]}, NULL)) IN (SELECT a, {b: b, c: [c]} FROM few WHERE id < 40) AS with_struct,
+                       (a, (b, c)) IN (SELECT a, (b, c) FROM few WHERE id < 40) AS with_row,
                        (a, b) IN (SELECT a, b FROM few WHERE id < 0) AS of_none
                 FROM few""", InProcess.OPTIONS);
     }
 
     /** The reference would compare all pairs, so it is given the rows that match. */
     @ParameterizedTest
-    @ValueSource(strings = {"a, b", "a, b, a + b, -b, -a"})
+    @ValueSource(strings = {"a, b", "a, b, a + b, -b, -a", "a, b, [a * 0, NULL][2:]"})
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void rowsWithNullsAreNotComparedInPairs(String row) {
         String sql = "CREATE VIEW t AS FROM 't/*.parquet'; CREATE TABLE r AS SELECT id FROM t WHERE id = 7 OR %s";
