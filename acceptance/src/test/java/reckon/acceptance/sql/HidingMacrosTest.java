@@ -97,4 +97,18 @@ class HidingMacrosTest {
                         "FROM '" + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
                 .containsExactly("2,5,mine,1.3,-0.35");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            (x) AS x + 1            | SELECT sum(i), range(1) FROM (SELECT 1), range(3) t(i)                      | 3,2
+            (x) AS x + 1            | SELECT count(*) FROM (range(2) a JOIN range(2) b ON range(1) = 2), range(3) | 12
+            (x) AS x + 1            | FROM main.range(1) t(i) SELECT i, range(i) ORDER BY i, range(i)             | 0,1
+            (x) AS x + 1            | SELECT extract(day FROM range(DATE '2027-01-04'))                           | 5
+            (x) AS x + 1            | SELECT substring('abc' FROM range(1))                                       | bc
+            (x) AS TABLE SELECT x y | SELECT y, len(range(3)) FROM (SELECT 1), range(7)                           | 7,3
+            """)
+    void tablesAndValuesHaveTheirOwnFunctions(String macro, String query, String row) {
+        Path output = engine.check("CREATE MACRO range" + macro + "; CREATE TABLE r AS " + query, InProcess.OPTIONS).output();
+        assertThat(RunningCluster.rows("FROM '" + output + "/r/*.parquet'")).containsExactly(row);
+    }
 }

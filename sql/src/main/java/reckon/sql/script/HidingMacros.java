@@ -1,9 +1,8 @@
 package reckon.sql.script;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,19 +25,29 @@ public final class HidingMacros {
     private static final Set<String> RESERVED =
             Set.of("next_number", "getvariable", "hash", "read_parquet", "read_csv", "read_csv_auto");
 
+    /** Those that can have commas. */
+    private static final List<String> CLAUSES = List.of("select", "from", "by", "values", "pivot", "unpivot");
+
     private static final String PREFIX = "own ";
 
     private static final Pattern RENAMED_CALL = Pattern.compile("\"" + PREFIX + "(\\w+)\"\\(");
 
+    /** Functions of tables and of values have their own names, so that {@code range} is one of each. */
+    private record Hidden(String name, boolean givesTable) {
+        static Hidden by(Definition macro) {
+            return new Hidden(macro.key(), isTable(macro));
+        }
+    }
+
     private HidingMacros() {}
 
     public static List<Definition> renamed(List<Definition> pipeline) {
-        Map<String, Definition> hidden = new HashMap<>();
+        Set<Hidden> hidden = new HashSet<>();
         List<Definition> result = new ArrayList<>();
         for (Definition written : pipeline) {
             Definition statement = written.withEdits(calls(written, hidden));
             if (written.kind() == Definition.Kind.MACRO && hidesFunction(written)) {
-                if (hidden.put(written.key(), written) == null) {
+                if (hidden.add(Hidden.by(written))) {
                     refuseEarlierCalls(written, result);
                 }
                 statement = statement.renamed(
@@ -75,7 +84,7 @@ public final class HidingMacros {
     private static void refuseEarlierCalls(Definition macro, List<Definition> earlier) {
         for (Definition statement : earlier) {
             boolean bindsLate = statement.kind() == Definition.Kind.MACRO || statement.kind() == Definition.Kind.VIEW;
-            if (bindsLate && !calls(statement, Map.of(macro.key(), macro)).isEmpty()) {
+            if (bindsLate && !calls(statement, Set.of(Hidden.by(macro))).isEmpty()) {
                 throw new Refusal(
                         macro.line(),
                         "the macro " + macro.name() + " hides a function that line " + statement.line()
@@ -93,13 +102,11 @@ public final class HidingMacros {
         return hides;
     }
 
-    private static List<Fragment.Edit> calls(Definition statement, Map<String, Definition> hidden) {
+    private static List<Fragment.Edit> calls(Definition statement, Set<Hidden> hidden) {
         Fragment sql = statement.body();
         List<Fragment.Edit> edits = new ArrayList<>();
         for (int call = 0; call < sql.size(); call++) {
-            Definition macro = hidden.get(sql.callAt(call));
-            if (macro != null
-                    && (isTable(macro) || !readsTable(sql, call))
+            if (isHidden(sql, call, hidden)
                     && !replacesColumns(sql, call)
                     && !isOfSystem(sql, call)
                     && (opensFormula(statement, call) || !Restrictions.hasColumnList(sql, call))) {
@@ -113,11 +120,44 @@ public final class HidingMacros {
         return macro.body().at(macro.body().closing(0) + 2).is("table");
     }
 
-    /** As in {@code FROM range(3)}, which no scalar macro hides. */
-    private static boolean readsTable(Fragment sql, int name) {
-        return BuiltIns.givesTable(sql.callAt(name))
-                && Stream.of("from", "join", "lateral").anyMatch(sql.at(name - 1)::is)
-                && !sql.at(name - 2).is("distinct");
+    private static boolean isHidden(Fragment sql, int call, Set<Hidden> hidden) {
+        String name = sql.callAt(call);
+        if (!hidden.contains(new Hidden(name, true)) && !hidden.contains(new Hidden(name, false))) {
+            return false;
+        }
+        boolean givesTable = BuiltIns.givesTable(name) && (!BuiltIns.givesValue(name) || startsTable(sql, call));
+        return hidden.contains(new Hidden(name, givesTable));
+    }
+
+    private static boolean startsTable(Fragment sql, int first) {
+        int before = sql.startOfName(first) - 1;
+        if (sql.at(before).is("(")) {
+            return !sql.callAt(before - 1).endsWith("pivot") && startsTable(sql, before);
+        }
+        if (sql.at(before).is(",")) {
+            return opensTables(sql, clauseOf(sql, before));
+        }
+        return opensTables(sql, before) || Stream.of("join", "lateral", "pivot", "unpivot").anyMatch(sql.at(before)::is);
+    }
+
+    private static boolean opensTables(Fragment sql, int keyword) {
+        return sql.at(keyword).is("from")
+                && !sql.at(keyword - 1).is("distinct")
+                && !sql.callAt(clauseOf(sql, keyword) - 1).matches("extract|substring|trim|overlay");
+    }
+
+    /** The keyword or bracket that opens the clause of this token. */
+    private static int clauseOf(Fragment sql, int token) {
+        int index = token - 1;
+        for (int depth = 0; index >= 0; index--) {
+            depth += sql.at(index).nesting();
+            boolean isKeyword = CLAUSES.stream().anyMatch(sql.at(index)::is)
+                    && Stream.of("distinct", "as", ".").noneMatch(sql.at(index - 1)::is);
+            if (depth > 0 || (depth == 0 && isKeyword)) {
+                break;
+            }
+        }
+        return index;
     }
 
     /** As in {@code * REPLACE (2 AS v)}. */
