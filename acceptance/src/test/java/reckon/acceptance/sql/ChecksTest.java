@@ -174,6 +174,10 @@ class ChecksTest {
                 "CREATE MACRO fail(x) AS error('none for ') || x; CREATE MACRO known(x, y) AS coalesce(x, fail(y)); CREATE TABLE u AS SELECT known(error, i) FROM t",
                 "CREATE MACRO labelled(a, b) AS a || b; CREATE TABLE u AS SELECT coalesce(error, labelled(error('none'), i)) FROM t",
                 "CREATE MACRO rates() AS TABLE SELECT coalesce(error, error('none for ') || i) FROM t; CREATE TABLE u AS FROM rates()",
+                "CREATE TABLE u AS SELECT coalesce(i * CASE WHEN i < 0 THEN error('negative') END, 0) FROM t",
+                "CREATE TABLE u AS SELECT i * if(i >= 0, NULL, coalesce(NULL, error('negative'))) FROM t",
+                "CREATE TABLE u AS SELECT i * (SELECT error('negative') WHERE i < 0) FROM t",
+                "CREATE TABLE u AS SELECT i * g AS g FROM (SELECT i, CASE WHEN i < 0 THEN error('negative') END AS g FROM t)",
                 "FROM t WHERE coalesce(error, error('none for ') || i) = 'late'",
                 "SELECT if(i < 0, error('negative'), i), if(i = 3, 1 + error('three'), i) FROM t"
             })

@@ -42,13 +42,15 @@ public final class ErrorCalls {
                 .map(Nodes::position)
                 .collect(Collectors.toSet());
         for (JsonNode tree : Lists.join(List.of(query), macros.bodiesFor(query))) {
+            ErrorFormulas formulas = new ErrorFormulas(tree, macros);
             for (JsonNode call : Nodes.all(tree)) {
                 if (call.has("function_name")
                         && call.path("query_location").canConvertToInt()
                         && nulls.contains(Nodes.position(call))
-                        && isMadeOfError(call, macros)) {
+                        && formulas.isMadeOfError(call)) {
                     throw new Refusal("error(...) is an operand in " + Nodes.text(call, "function_name")
-                            + ", which would be NULL and raise nothing; put the whole message inside its brackets");
+                            + ", which would be NULL and raise nothing; put the whole message inside its brackets,"
+ + " and give a CASE around it a result that is not NULL, or a cast");
                 }
             }
         }
@@ -59,15 +61,5 @@ public final class ErrorCalls {
                 .filter(node -> Nodes.type(node).equals("LOGICAL_FILTER"))
                 .map(filter -> filter.path("expressions"))
                 .toList();
-    }
-
-    /** Whether every row that reaches the formula should reach {@code error}, unlike one in a CASE or a COALESCE. */
-    private static boolean isMadeOfError(JsonNode formula, MacroCalls macros) {
-        String function = Nodes.text(formula, "function_name");
-        List<JsonNode> bodies = macros.writtenOut(formula);
-        List<JsonNode> parts = bodies.isEmpty() && !function.matches("(?i)if|ifnull")
-                ? Lists.map(Nodes.list(formula, "arguments"), argument -> argument.path("expression"))
-                : bodies;
-        return function.equalsIgnoreCase("error") || parts.stream().anyMatch(part -> isMadeOfError(part, macros));
     }
 }
