@@ -116,7 +116,7 @@ GROWING = {
 }
 DECIMALS = ["DECIMAL(9,3)", "DECIMAL(30,3)"]
 NUMBERS = ["INTEGER", "BIGINT", "HUGEINT", "FLOAT", "DOUBLE", *DECIMALS]
-AGGREGATES = ["sum", "avg", "min", "max", "product", "stddev"]
+AGGREGATES = ["sum", "avg", "min", "max", "product", "stddev", "var_pop", "sem"]
 UNTYPED = ["INTEGER", "DOUBLE", "DECIMAL(9,3)", "VARCHAR", "DATE", "TIMESTAMP"]
 
 

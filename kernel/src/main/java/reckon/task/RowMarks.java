@@ -1,8 +1,5 @@
 package reckon.task;
 
-import reckon.sql.Types;
-import reckon.plan.Type;
-import reckon.plan.Column;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -15,9 +12,12 @@ import reckon.columns.Batches;
 import reckon.columns.KeyTable;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.Type;
+import reckon.sql.Types;
 
 /**
  * Answers {@code (a, b) IN (subquery)}, and an IN with a condition. DuckDB compares each row that has a NULL with all of the

@@ -1,6 +1,7 @@
 package reckon.acceptance.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,7 +100,7 @@ class FloatSumsTest {
                 CREATE TABLE nothing AS SELECT stddev(eighths) AS s, var_pop(eighths) AS p FROM t WHERE id < 0;
                 """, SPREAD);
         assertThat(run.mostRowsInOneTask()).isLessThan(ROWS / 10);
-        engine.check(TABLE + "CREATE TABLE r AS SELECT isnan(stddev(1 / eighths)) AS s FROM t", SPREAD);
+        isOutOfRange("stddev(1 / eighths)");
     }
 
     @Test
@@ -125,7 +126,12 @@ class FloatSumsTest {
                      LATERAL (SELECT text::DOUBLE AS x)
                 GROUP BY g;
                 """, SPREAD);
-        engine.check(TABLE + "CREATE TABLE r AS SELECT var_pop(id * 1e200) AS v FROM t", SPREAD);
+        isOutOfRange("var_pop(id * 1e200)");
+    }
+
+    private static void isOutOfRange(String call) {
+        assertThatThrownBy(() -> engine.run(TABLE + "CREATE TABLE r AS SELECT " + call + " FROM t", SPREAD))
+                .hasMessageContaining("a variance is out of range");
     }
 
     @Test

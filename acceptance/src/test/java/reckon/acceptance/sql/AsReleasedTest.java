@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
+import reckon.sql.reference.ReferenceRun;
 
 /** SQL that DuckDB 2.0 computes otherwise, or refuses, does what it did in 1.5.1. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -63,7 +65,6 @@ class AsReleasedTest {
             SELECT DISTINCT abs(middle(if(i = 1, 8.24, -8.93)) OVER () + 0.345) FROM t WHERE i < 2 | 0.005
             SELECT parse_dirname('a/b.c', nullif(i::VARCHAR, '0')) FROM t WHERE i = 0              | a
             SELECT i FROM t WHERE i < 2 ORDER BY (if(i = 0, 'B', 'a') COLLATE nocase, i) LIMIT 1   | 1
-            SELECT substring_grapheme(concat('non', i), -6, 3) FROM t WHERE i = 0                  | n
             SELECT typeof(k::DECIMAL(18, 2) + k::DECIMAL(18, 2)) FROM t WHERE i = 1                | DECIMAL(19,2)
             SELECT 'nan'::DOUBLE AS a, k + -a = a, next_number('A', 1) FROM t WHERE i = 1          | nan,true,1
             """)
@@ -91,10 +92,21 @@ class AsReleasedTest {
             epoch_ms(ts::TIME) + epoch_ms(ts::DATE)       | 1999
             concat_ws('-', [ms, 2], NULL, 'a')            | [1999, 2]-a
             concat_ws('-', [ms, 2], UNPACK(COLUMNS('^ms'))) | [1999, 2]-1999
+            concat_ws('-', [1, 2], 'a')                   | [1, 2]-a
             ('-').concat_ws([ms, 2], 'a')                 | [1999, 2]-a
             hour(TRY_CAST('04/01/27 10:00:00' AS TIMESTAMPTZ)) IS NULL | true
             (NULL AT TIME ZONE 'UTC') IS NULL             | true
             try_strptime('99-53-7', '%G-%V-%u') IS NULL   | true
+            date_part(if(ms > 0, 'year', 'day'), ts) // 4 | 492
+            (if(ms > 0, 'year', 'day')).datepart(ts::TIMESTAMPTZ) | 1970
+            system.main.date_part(lower('EPOCH'), ts)     | 1.9996
+            date_part(list_value('year', 'epoch'), ts)    | {'year': 1970, 'epoch': 1.9996}
+            len(string_split(left(ms::VARCHAR, 0), ''))   | 1
+            len(('').regexp_split_to_array('', 'i'))      | 1
+            substring_grapheme(concat('n', ms), -7, 3)    | n19
+            stddev_pop(x / 0) FILTER (x < 0) IS NULL      | true
+            [(x + 1).var_pop(), x.var_pop(), main.var_pop(x)] | [0.0, 0.0, 0.0]
+            isnan(corr(x, x) OVER ())                     | true
             epoch_ms(ms)                                  | 1970-01-01 00:00:01.999
             epoch_ms(1999)                                | 1970-01-01 00:00:01.999
             """)
@@ -117,6 +129,8 @@ class AsReleasedTest {
             [list_median(list(x)), list_median(NULL)]                   | [-0.35, NULL]
             list_median(list(x))                                        | -0.35
             list_aggregate(list(x), 'median')                           | -0.35
+            [list_aggr(list(x), 'quantile_cont', 0.3), list(x).list_aggr('quantile_cont', 0.3)] | [-3.78, -3.78]
+            DISTINCT list_median([8.24, -8.93])                         | -0.35
             x.median()                                                  | -0.35
             [(x + 0).median(), median(x), (x::DOUBLE).abs().median()::INTEGER] | [-0.35, -0.35, 9.00]
             (CASE WHEN x < 9 THEN x END).quantile_cont([0.3, 0.7])        | [-3.78, 3.08]
@@ -141,6 +155,7 @@ class AsReleasedTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT middle(x) FROM v                                  | -0.35
             SELECT twice(x), middle(x::DOUBLE) < 0 FROM v            | -0.70,true
+            PIVOT (SELECT x, 1 AS k FROM v) ON k IN (1) USING median(x), quantile_cont(x, 0.3) | -0.35,-3.78
             SELECT m FROM middles()                                  | -0.35
             SELECT DISTINCT middle(x) OVER (), twice(x + 0, 1), middle(x) FILTER (i < 5) OVER w FROM v WHERE i < 2 WINDOW w AS () QUALIFY i = 1 | -0.35,9.24,-0.35
             SELECT joined([1, i], 'a') FROM v WHERE i = 1            | [1, 1]-a
@@ -252,5 +267,40 @@ class AsReleasedTest {
         return IntStream.range(0, count)
                 .mapToObj(i -> "c" + i + " AS (SELECT " + i + " AS a)")
                 .collect(Collectors.joining(", ", "CREATE TABLE result AS WITH ", " FROM c7"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT least(stddev(x), 50) FROM v",
+                "SELECT var_pop(x) FROM v GROUP BY k LIMIT 100 PERCENT",
+                "SELECT sem(x::FLOAT) OVER (ORDER BY i ROWS 3 PRECEDING) FROM v",
+                "SELECT (x + 1).variance() FROM v",
+                "SELECT spread(x) FROM v",
+                "SELECT spread(x) OVER () FROM v",
+                "PIVOT (SELECT k, x FROM v) ON k IN (0, 1) USING stddev(x)",
+                "SELECT list_var_samp([x, 1]) FROM v",
+                "SELECT corr(x, i) FROM v",
+                "SELECT regr_intercept(i, x) FILTER (k = 1) OVER () FROM v"
+            })
+    void aVarianceThatIsNotFiniteRaises(String query, @TempDir Path out) {
+        String sql = "CREATE VIEW v AS SELECT i, k, if(i = 7, '%s'::DOUBLE, 4) AS x FROM 't/*.parquet';"
+                + " CREATE MACRO spread(x) AS 2 * stddev(x); CREATE TABLE result AS " + query;
+        engine.check(sql.formatted("4"), InProcess.OPTIONS);
+        assertThatThrownBy(() -> engine.run(sql.formatted("nan"), InProcess.OPTIONS))
+                .hasMessageContaining("a variance is out of range");
+        assertThatThrownBy(() ->
+                        ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql.formatted("inf"), out))
+                .hasMessageContaining("a variance is out of range");
+    }
+
+    @Test
+    void aQuantileThatCannotBeRewrittenIsRefused() {
+        String sql =
+                "CREATE TABLE result AS SELECT \"median(x)\" FROM (SELECT median(x) %s FROM unnest([8.24, -8.93]) t(x))";
+        assertThatThrownBy(() -> engine.plan(sql.formatted(""), InProcess.OPTIONS))
+                .hasMessageContaining("an alias");
+        assertThat(rows(engine.check(sql.formatted("AS \"median(x)\""), InProcess.OPTIONS)))
+                .containsExactly("-0.35");
     }
 }

@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.sql.Databases;
+import reckon.sql.dialect.FiniteVariances;
+import reckon.sql.dialect.ReleasedArguments;
+import reckon.sql.script.Fragment;
 import reckon.testing.Tool;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -78,10 +81,15 @@ class EveryFunctionTest {
         return results;
     }
 
+    private static String mended(String query) {
+        return new ReleasedArguments().rewritten(Fragment.of(new FiniteVariances().rewritten(Fragment.of(query))));
+    }
+
     private static List<String> differences(Connection database, JsonNode expected) {
         List<String> differences = new ArrayList<>();
         try (Statement statement = database.createStatement();
-                ResultSet rows = statement.executeQuery(expected.get("query").asString())) {
+                ResultSet rows =
+                        statement.executeQuery(mended(expected.get("query").asString()))) {
             for (JsonNode row : expected.get("rows")) {
                 assertThat(rows.next()).isTrue();
                 if (!row.get(1).asString().equals(rows.getString(2))) {

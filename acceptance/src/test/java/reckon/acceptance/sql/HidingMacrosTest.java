@@ -108,7 +108,8 @@ class HidingMacrosTest {
             (x) AS TABLE SELECT x y | SELECT y, len(range(3)) FROM (SELECT 1), range(7)                           | 7,3
             """)
     void tablesAndValuesHaveTheirOwnFunctions(String macro, String query, String row) {
-        Path output = engine.check("CREATE MACRO range" + macro + "; CREATE TABLE r AS " + query, InProcess.OPTIONS).output();
+        Path output = engine.check("CREATE MACRO range" + macro + "; CREATE TABLE r AS " + query, InProcess.OPTIONS)
+                .output();
         assertThat(RunningCluster.rows("FROM '" + output + "/r/*.parquet'")).containsExactly(row);
     }
 }

@@ -1,6 +1,5 @@
 package reckon.iceberg.catalog;
 
-import reckon.plan.ReckonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import reckon.input.Parallel;
 import reckon.input.catalog.PublishedColumns;
 import reckon.input.catalog.PublishedFile;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
@@ -63,7 +63,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 old.snapshots(),
                 snapshot -> new History.Snapshot(
                         snapshot.id(), snapshot.parentId(), snapshot.tag(), snapshot.prefix() + "-" + prefix));
-        History copy = new History(old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, this::copy), old.layouts());
+        History copy =
+                new History(old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, this::copy), old.layouts());
         snapshots.forEach(snapshot -> writeLists(copy, snapshot));
         return copy;
     }
@@ -76,7 +77,9 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                             ReckonException.Kind.TRANSIENT, folder.locationOf(part.manifest()) + " has vanished"));
             String name = Manifests.manifestName(prefix + "-" + run.addedBy(), run.id(), table);
             var _ = folder.create(name, manifest);
-            parts.put(table, new History.Part(part.layout(), part.files(), part.rows(), part.bytes(), name, manifest.length));
+            parts.put(
+                    table,
+                    new History.Part(part.layout(), part.files(), part.rows(), part.bytes(), name, manifest.length));
         });
         return new History.Member(run.id(), run.key(), run.addedBy(), run.removedBy(), parts);
     }

@@ -1,6 +1,5 @@
 package reckon.iceberg.catalog;
 
-import java.util.stream.StreamSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.StreamSupport;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -277,7 +277,9 @@ class NamespacesTest {
         for (GenericRecord manifest : recordsOf(snapshot.manifestListLocation())) {
             if (id.equals(manifest.get("added_snapshot_id"))) {
                 Path name = Path.of(manifest.get("manifest_path").toString()).getFileName();
-                for (GenericRecord entry : recordsOf(URI.create(snapshot.manifestListLocation()).resolve(name.toString()).toString())) {
+                for (GenericRecord entry : recordsOf(URI.create(snapshot.manifestListLocation())
+                        .resolve(name.toString())
+                        .toString())) {
                     if (entry.get("snapshot_id") == null || id.equals(entry.get("snapshot_id"))) {
                         rows += (long) ((GenericRecord) entry.get("data_file")).get("record_count");
                     }
@@ -288,7 +290,8 @@ class NamespacesTest {
     }
 
     private static List<GenericRecord> recordsOf(String location) throws IOException {
-        try (var records = new DataFileReader<GenericRecord>(new File(URI.create(location)), new GenericDatumReader<>())) {
+        try (var records =
+                new DataFileReader<GenericRecord>(new File(URI.create(location)), new GenericDatumReader<>())) {
             return StreamSupport.stream(records.spliterator(), false).toList();
         }
     }

@@ -50,7 +50,7 @@ public final class ErrorCalls {
                         && formulas.isMadeOfError(call)) {
                     throw new Refusal("error(...) is an operand in " + Nodes.text(call, "function_name")
                             + ", which would be NULL and raise nothing; put the whole message inside its brackets,"
- + " and give a CASE around it a result that is not NULL, or a cast");
+                            + " and give a CASE around it a result that is not NULL, or a cast");
                 }
             }
         }

@@ -17,7 +17,8 @@ record ErrorFormulas(JsonNode tree, MacroCalls macros) {
     /** @param followed the names of columns that have been looked up, since an alias can occur in its own formula */
     private boolean isMadeOfError(JsonNode formula, Set<String> followed) {
         List<JsonNode> results = Lists.filter(
-                resultsOf(formula), result -> !Nodes.text(result.path("literal"), "kind").equals("NULL_LITERAL"));
+                resultsOf(formula),
+                result -> !Nodes.text(result.path("literal"), "kind").equals("NULL_LITERAL"));
         if (!results.isEmpty()) {
             return results.stream().allMatch(result -> isMadeOfError(result, followed));
         }
@@ -31,9 +32,10 @@ record ErrorFormulas(JsonNode tree, MacroCalls macros) {
             return argumentsOf(formula).stream().skip(1).toList();
         }
         return switch (Nodes.type(formula)) {
-            case "CASE_EXPR" -> Lists.join(
-                    Lists.map(Nodes.list(formula, "case_checks"), check -> check.path("then_expr")),
-                    List.of(formula.path("else_expr")));
+            case "CASE_EXPR" ->
+                Lists.join(
+                        Lists.map(Nodes.list(formula, "case_checks"), check -> check.path("then_expr")),
+                        List.of(formula.path("else_expr")));
             case "OPERATOR_COALESCE" -> Nodes.list(formula, "children");
             case "SUBQUERY" -> Nodes.list(formula.at("/subquery/node"), "select_list");
             default -> List.of();
@@ -44,7 +46,8 @@ record ErrorFormulas(JsonNode tree, MacroCalls macros) {
         if (Nodes.type(formula).equals("COLUMN_REF")) {
             String name = Nodes.list(formula, "column_names").getLast().asString();
             return followed.add(name)
-                    ? Lists.filter(Nodes.all(tree), node -> Nodes.text(node, "alias").equalsIgnoreCase(name))
+                    ? Lists.filter(
+                            Nodes.all(tree), node -> Nodes.text(node, "alias").equalsIgnoreCase(name))
                     : List.of();
         }
         List<JsonNode> bodies = macros.writtenOut(formula);

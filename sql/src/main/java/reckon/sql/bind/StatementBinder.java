@@ -200,12 +200,7 @@ final class StatementBinder {
     }
 
     private void bindMended(Definition written, List<Fragment.Edit> sources, JsonNode plan) {
-        Definition released = releasedCalls
-                .rewritten(written, plan)
-                .filter(this::binds)
-                .findFirst()
-                .orElse(written);
-        Definition definition = withTriedCasts(released, plan);
+        Definition definition = releasedCalls.rewritten(withTriedCasts(written, plan), plan, this::binds);
         if (definition.equals(written)) {
             bindAsItIs(written, sources, plan);
             return;

@@ -61,7 +61,9 @@ public final class Mends {
                 new IntervalOrder(session, macros::containsKey),
                 new ZonedNanoseconds(session),
                 new MixedFormats(session),
-                new OrderedOffsets());
+                new OrderedOffsets(),
+                new FiniteVariances(),
+                new ReleasedArguments());
     }
 
     /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. */

@@ -3,11 +3,14 @@ package reckon.sql.dialect;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,6 +82,8 @@ public final class ReleasedCalls {
             "quantile_cont",
             "list_median",
             "list_aggr",
+            "list_quantile_cont",
+            "list_aggr",
             "list_mad",
             "list_aggr");
 
@@ -86,11 +91,16 @@ public final class ReleasedCalls {
 
     private static final String TWIN = " as released";
 
-    private static final Choice ALL = new Choice(Set.copyOf(IN_PLANS.values()), true);
+    private static final Choice ALL = new Choice(Set.copyOf(IN_PLANS.values()), true, false);
 
     /** What is called instead after a dot, where the start of the value is hard to tell. */
-    private static final List<String> AFTER_A_DOT =
-            List.of("median(x)", "mad(x)", "quantile_cont(x, q)", "list_median(x)", "list_mad(x)");
+    private static final List<String> AFTER_A_DOT = List.of(
+            "median(x)",
+            "mad(x)",
+            "quantile_cont(x, q)",
+            "list_median(x)",
+            "list_mad(x)",
+            "list_aggr(x, 'quantile_cont', q)");
 
     /** Every database has them. */
     public static final List<String> MACROS = Lists.join(OF_UNITS, Lists.map(AFTER_A_DOT, ReleasedCalls::asMacro));
@@ -115,22 +125,57 @@ public final class ReleasedCalls {
         }
     }
 
-    /** The statement as it must run, if that is another, best first. Each may not bind, as in a PIVOT. */
-    public Stream<Definition> rewritten(Definition statement, JsonNode plan) {
-        Set<String> functions = Nodes.all(plan).stream()
+    /**
+     * The statement as it must run.
+     *
+     * @param binds whether a form of it does. One that does not as it is written is left to say why.
+     */
+    public Definition rewritten(Definition statement, JsonNode plan, Predicate<Definition> binds) {
+        Set<String> shown = Nodes.all(plan).stream()
                 .filter(ReleasedCalls::differs)
                 .map(ReleasedCalls::functionOf)
                 .collect(Collectors.toSet());
-        return functions.isEmpty()
-                ? Stream.empty()
-                : Stream.of(true, false)
-                        .map(twins -> text(statement.body(), new Choice(functions, twins)))
-                        .distinct()
-                        .map(text -> statement.with(plan, text));
+        Set<String> functions = new HashSet<>(shown);
+        addScalars(statement.body(), functions, new HashSet<>());
+        if (functions.isEmpty()) {
+            return statement;
+        }
+        Optional<Definition> rewritten = Stream.of(
+                        new Choice(functions, true, false),
+                        new Choice(shown, true, false),
+                        new Choice(shown, false, false),
+                        new Choice(shown, true, true))
+                .map(choice -> text(statement.body(), choice))
+                .distinct()
+                .map(text -> statement.with(plan, text))
+                .filter(binds)
+                .findFirst();
+        if (rewritten.isEmpty() && binds.test(statement)) {
+            throw new Refusal("a quantile of DECIMALs, or concat_ws of a list, is rewritten to give the result of"
+                    + " DuckDB 1.5, and this one cannot be; give its column an alias, or compute it in a view");
+        }
+        return rewritten.orElse(statement);
     }
 
-    /** What is rewritten: these functions of plans, and perhaps the calls of macros. */
-    private record Choice(Set<String> functions, boolean twins) {}
+    /** No plan shows a call on constants, so those that the text and its macros have count too. */
+    private void addScalars(Fragment sql, Set<String> functions, Set<String> seenMacros) {
+        for (int call = 0; call < sql.size(); call++) {
+            Definition macro = twinned.get(sql.callAt(call));
+            String function = IN_PLANS.getOrDefault(meant(sql, call), "");
+            if (macro != null && seenMacros.add(macro.key())) {
+                addScalars(macro.body(), functions, seenMacros);
+            } else if (function.equals("concat_ws") || function.equals("list_aggr")) {
+                functions.add(function);
+            }
+        }
+    }
+
+    /**
+     * What is rewritten: these functions of plans, and perhaps the calls of macros.
+     *
+     * @param overLists whether a quantile collects its values first, since a PIVOT takes only one aggregate
+     */
+    private record Choice(Set<String> functions, boolean twins, boolean overLists) {}
 
     private static String functionOf(JsonNode call) {
         return LIST_AGGREGATE.matcher(Nodes.function(call)).matches() ? "list_aggr" : Nodes.function(call);
@@ -172,7 +217,7 @@ public final class ReleasedCalls {
 
     /** A twin has three quantiles for one, which a macro that is called as a window function may not. */
     private Fragment.Edit ofMacro(Fragment sql, int call, Definition macro, Choice choice) {
-        int last = endOfCall(sql, call);
+        int last = sql.endOfCall(call);
         if (last == sql.closing(call + 1)
                 || Collections.disjoint(choice.functions, Set.of("median", "mad", "quantile_cont"))) {
             return new Fragment.Edit(call, call, Sql.identifier(macro.key() + TWIN));
@@ -183,19 +228,20 @@ public final class ReleasedCalls {
     }
 
     /** The function that is called here. {@code list_aggregate(x, 'median')} is {@code list_median}. */
-    private static String meant(Fragment sql, int call) {
+    static String meant(Fragment sql, int call) {
+        int place = followsValue(sql, call) ? 0 : 1;
         if (!LIST_AGGREGATE.matcher(sql.callAt(call)).matches()
-                || sql.items(call + 1).size() != (followsValue(sql, call) ? 1 : 2)) {
+                || sql.items(call + 1).size() <= place) {
             return sql.callAt(call);
         }
-        Fragment name = sql.items(call + 1).getLast();
+        Fragment name = sql.items(call + 1).get(place);
         return name.size() == 1 ? "list_" + name.at(0).text().toLowerCase(Locale.ROOT) : "";
     }
 
     private static String asMacro(String call) {
         Fragment sql = Fragment.of(call);
-        return "CREATE MACRO " + macroFor(sql.callAt(0))
-                + sql.slice(1, sql.size()).text() + " AS " + new ReleasedCalls().text(sql, ALL);
+        return "CREATE MACRO " + macroFor(meant(sql, 0)) + (sql.items(1).size() == 1 ? "(x)" : "(x, q)") + " AS "
+                + new ReleasedCalls().text(sql, ALL);
     }
 
     private static String macroFor(String function) {
@@ -203,28 +249,31 @@ public final class ReleasedCalls {
     }
 
     /** As in {@code x.median()}, and not in {@code main.median(x)}. */
-    private static boolean followsValue(Fragment sql, int call) {
+    static boolean followsValue(Fragment sql, int call) {
         return sql.at(call - 1).is(".") && !sql.at(call - 2).name().matches("main|system");
     }
 
     /** Only a dotted name can stand before a call with a modifier, which a macro cannot take. */
     private Fragment.Edit afterDot(Fragment sql, int call, Choice choice) {
         int closing = sql.closing(call + 1);
-        int last = endOfCall(sql, call);
+        int last = sql.endOfCall(call);
         boolean isDistinct = sql.at(call + 2).name().matches("distinct|all");
         boolean isOrdered = sql.slice(call, closing).tokens().stream().anyMatch(token -> token.is("order"));
         if (followsValue(sql, call) && last == closing && !isDistinct && !isOrdered) {
             String macro = macroFor(meant(sql, call));
             return meant(sql, call).startsWith("list_")
-                    ? new Fragment.Edit(call, closing, macro + "()")
+                    ? new Fragment.Edit(
+                            call,
+                            closing,
+                            macro + "("
+                                    + (sql.items(call + 1).size() == 2
+                                            ? sql.items(call + 1).getLast().text()
+                                            : "") + ")")
                     : new Fragment.Edit(call, call, macro);
         }
-        int first = call;
-        while (sql.at(first - 1).is(".")) {
-            first -= 2;
-            if (sql.at(first).name().isEmpty()) {
-                return new Fragment.Edit(call, call, sql.slice(call, call + 1).text());
-            }
+        int first = sql.startOfName(call);
+        if (sql.at(first - 1).is(".")) {
+            return new Fragment.Edit(call, call, sql.slice(call, call + 1).text());
         }
         int rest = call + (isDistinct ? 3 : 2);
         boolean hasArgument = rest < closing && !sql.at(rest).is("order");
@@ -232,14 +281,6 @@ public final class ReleasedCalls {
         String plain = sql.slice(call, rest).text() + " " + value + " "
                 + sql.slice(rest, last + 1).text();
         return new Fragment.Edit(first, last, text(Fragment.of(plain), choice));
-    }
-
-    /** The last token of the call and its clauses. */
-    private static int endOfCall(Fragment sql, int call) {
-        int last = sql.closing(call + 1);
-        last = sql.at(last + 1).is("within") ? sql.closing(last + 3) : last;
-        last = sql.at(last + 1).is("filter") && sql.at(last + 2).is("(") ? sql.closing(last + 2) : last;
-        return sql.at(last + 1).is("over") ? sql.closing(last + 2) : last;
     }
 
     /** 1.5 takes a list's text, and 2.0 its elements. */
@@ -262,10 +303,20 @@ public final class ReleasedCalls {
             first = endOfValue(sql, first) + 2;
         }
         int end = endOfValue(sql, first);
-        last = endOfCall(sql, call);
+        last = sql.endOfCall(call);
 
         Fragment whole = sql.slice(call, last + 1);
         String value = text(sql.slice(first, end), choice);
+        if (choice.overLists && first <= call + 3 && !meant(sql, call).startsWith("list_")) {
+            int close = sql.closing(call + 1);
+            String list = "list" + sql.slice(call + 1, first).text() + " " + value
+                    + sql.slice(close, last + 1).text();
+            return new Fragment.Edit(
+                    call,
+                    last,
+                    macroFor("list_" + sql.callAt(call)) + "(" + list
+                            + sql.slice(end, close + 1).text());
+        }
         List<String> calls = new ArrayList<>();
         for (String units : List.of("", "\"exact units\"", "\"rough units\"")) {
             String argument = meant(sql, call).startsWith("list_")

@@ -2,6 +2,7 @@ package reckon.sql.dialect;
 
 import java.util.List;
 import java.util.Set;
+import reckon.plan.Lists;
 
 /** Macros that give functions the results of DuckDB 1.5, where 2.0 changed them and kept no switch. Every database has them. */
 public final class ReleasedFunctions {
@@ -28,13 +29,16 @@ public final class ReleasedFunctions {
     /** By the binary value of 0.001, as 2.0 has it, 1 leaves nearly that much over. */
     private static final String FMOD = "(x, y) AS x - y * system.main.floor(x / y)";
 
-    public static final List<String> MACROS = List.of(
-            "CREATE MACRO fmod" + FMOD,
-            "CREATE MACRO round_even" + ROUND_EVEN,
-            "CREATE MACRO roundbankers" + ROUND_EVEN,
-            "CREATE MACRO epoch_ms" + EPOCH_MS,
-            "CREATE MACRO date_trunc" + DATE_TRUNC,
-            "CREATE MACRO datetrunc" + DATE_TRUNC);
+    public static final List<String> MACROS = Lists.join(
+            ReleasedArguments.MACROS,
+            List.of(
+                    FiniteVariances.MACRO,
+                    "CREATE MACRO fmod" + FMOD,
+                    "CREATE MACRO round_even" + ROUND_EVEN,
+                    "CREATE MACRO roundbankers" + ROUND_EVEN,
+                    "CREATE MACRO epoch_ms" + EPOCH_MS,
+                    "CREATE MACRO date_trunc" + DATE_TRUNC,
+                    "CREATE MACRO datetrunc" + DATE_TRUNC));
 
     private ReleasedFunctions() {}
 

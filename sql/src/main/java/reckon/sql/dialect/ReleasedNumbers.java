@@ -31,6 +31,7 @@ public final class ReleasedNumbers {
                     "sqrt",
                     List.of(DOUBLE),
                     (x, _) -> Math.sqrt(unless(x < 0, "cannot take square root of a negative number", x))),
+            new NumberOverload(FiniteVariances.CHECK, List.of(DOUBLE), (x, _) -> finite(x)),
             new NumberOverload("ln", List.of(DOUBLE), (x, _) -> Libm.LOG.of(positive(x))),
             new NumberOverload("log", List.of(DOUBLE), (x, _) -> Libm.LOG10.of(positive(x))),
             new NumberOverload("log", List.of(DOUBLE, DOUBLE), ReleasedNumbers::logarithm),
@@ -135,6 +136,13 @@ public final class ReleasedNumbers {
                 value <= 0,
                 value == 0 ? "cannot take logarithm of zero" : "cannot take logarithm of a negative number",
                 value);
+    }
+
+    private static double finite(double variance) {
+        return unless(
+                !Double.isFinite(variance),
+                "a variance is out of range; leave out NaN and infinities, as with FILTER (isfinite(x))",
+                variance);
     }
 
     private static double angle(double value) {

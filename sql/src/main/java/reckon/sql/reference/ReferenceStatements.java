@@ -123,12 +123,9 @@ final class ReferenceStatements {
         Optional<JsonNode> writtenPlan = plan(written.select(overEmpty(written)));
         Definition mended = writtenPlan.map(plan -> mends.mended(written, plan)).orElse(written);
         Definition definition = (mended.equals(written) ? writtenPlan : plan(mended.select(overEmpty(mended))))
-                .stream()
-                        .flatMap(plan -> releasedCalls.rewritten(mended, plan))
-                        .filter(released ->
-                                plan(released.select(overEmpty(released))).isPresent())
-                        .findFirst()
-                        .orElse(mended);
+                .map(plan -> releasedCalls.rewritten(
+                        mended, plan, form -> plan(form.select(overEmpty(form))).isPresent()))
+                .orElse(mended);
         String overEmpty = overEmpty(definition);
         String query = definition.select(overEmpty);
         Optional<JsonNode> plan = plan(query);

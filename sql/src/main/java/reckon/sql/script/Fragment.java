@@ -40,6 +40,23 @@ public record Fragment(String file, List<Token> tokens) {
         return at(index + 1).is("(") ? at(index).name() : "";
     }
 
+    /** The first token of the dotted name that ends here. */
+    public int startOfName(int last) {
+        int first = last;
+        while (at(first - 1).is(".") && !at(first - 2).name().isEmpty()) {
+            first -= 2;
+        }
+        return first;
+    }
+
+    /** The last token of the call that is named here, with its clauses. */
+    public int endOfCall(int call) {
+        int last = closing(call + 1);
+        last = at(last + 1).is("within") ? closing(last + 3) : last;
+        last = at(last + 1).is("filter") && at(last + 2).is("(") ? closing(last + 2) : last;
+        return at(last + 1).is("over") ? closing(last + 2) : last;
+    }
+
     /** The index of the bracket that closes the one here. */
     public int closing(int opening) {
         int index = opening;

@@ -137,7 +137,8 @@ public final class HidingMacros {
         if (sql.at(before).is(",")) {
             return opensTables(sql, clauseOf(sql, before));
         }
-        return opensTables(sql, before) || Stream.of("join", "lateral", "pivot", "unpivot").anyMatch(sql.at(before)::is);
+        return opensTables(sql, before)
+                || Stream.of("join", "lateral", "pivot", "unpivot").anyMatch(sql.at(before)::is);
     }
 
     private static boolean opensTables(Fragment sql, int keyword) {

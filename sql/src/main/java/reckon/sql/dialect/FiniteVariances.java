@@ -1,0 +1,125 @@
+package reckon.sql.dialect;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Sql;
+import reckon.sql.Types;
+import reckon.sql.bind.Restrictions;
+import reckon.sql.script.Fragment;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * DuckDB 1.5 raises if a variance is not finite. 2.0 answers NaN, which is greater than any cap. The guard stands on the
+ * result, since a filter or a frame may leave the bad value out.
+ *
+ * <pre>
+ * stddev(x)         =>  (stddev(x))."finite variance"()
+ * regr_slope(y, x)  =>  (regr_slope(y, x))."finite variance"(regr_sxx(y, x))
+ * </pre>
+ */
+public record FiniteVariances() implements Mend {
+    /** A function of {@link ReleasedNumbers}, which returns its argument or raises. */
+    static final String CHECK = "checked variance";
+
+    private static final String GUARD = "finite variance";
+
+    static final String MACRO = "CREATE MACRO %1$s(v) AS %2$s(v), (x, v) AS CASE WHEN %2$s(v) < 'inf' THEN x END"
+            .formatted(Sql.identifier(GUARD), Sql.identifier(CHECK));
+
+    private static final Pattern VARIANCE =
+            Pattern.compile("(list_)?(stddev|variance|(stddev|var)_(pop|samp)|sem)|regr_s(xx|yy)");
+
+    /** These are NaN for constant values too, so their variances are computed beside them. */
+    private static final Map<String, List<String>> DIVISORS = Map.of(
+            "corr", List.of("regr_sxx", "regr_syy"),
+            "regr_r2", List.of("regr_sxx", "regr_syy"),
+            "regr_slope", List.of("regr_sxx"),
+            "regr_intercept", List.of("regr_sxx"));
+
+    /** A plan does not tell which of its calls have a guard. */
+    @Override
+    public boolean isFaulty(JsonNode node) {
+        return false;
+    }
+
+    @Override
+    public boolean hidesIn(Mends.Query query) {
+        List<String> functions = query.texts().stream()
+                .flatMap(sql -> unguardedIn(sql).stream().map(call -> ReleasedCalls.meant(sql, call)))
+                .toList();
+        if (functions.isEmpty()) {
+            return false;
+        }
+        return functions.stream().anyMatch(function -> function.startsWith("list_"))
+                || query.planWith(query.statement().body().text()).stream()
+                        .flatMap(plan -> Nodes.all(plan).stream())
+                        .filter(node -> needsGuard(Nodes.function(node)))
+                        .flatMap(FiniteVariances::uncastArguments)
+                        .anyMatch(value ->
+                                Nodes.text(Types.declared(value), "id").matches("FLOAT|DOUBLE|VARCHAR|VARIANT"));
+    }
+
+    private static Stream<JsonNode> uncastArguments(JsonNode call) {
+        return Nodes.list(call, "children").stream()
+                .map(value -> Nodes.type(value).equals("OPERATOR_CAST") ? Nodes.child(value, 0) : value);
+    }
+
+    private static boolean needsGuard(String function) {
+        return VARIANCE.matcher(function).matches() || DIVISORS.containsKey(function);
+    }
+
+    /** The outermost ones. */
+    private static List<Integer> unguardedIn(Fragment sql) {
+        List<Integer> calls = new ArrayList<>();
+        for (int call = 0; call < sql.size(); call++) {
+            if (needsGuard(ReleasedCalls.meant(sql, call)) && !Restrictions.hasColumnList(sql, call)) {
+                int last = sql.endOfCall(call);
+                int dot = sql.at(last + 1).is(")") ? last + 2 : last + 1;
+                if (sql.callAt(dot + 1).equals(GUARD)) {
+                    last = sql.closing(dot + 2);
+                } else {
+                    calls.add(call);
+                }
+                call = last;
+            }
+        }
+        return calls;
+    }
+
+    @Override
+    public String rewritten(Fragment sql) {
+        return sql.text(
+                unguardedIn(sql).stream().map(call -> guarded(sql, call)).toList());
+    }
+
+    private Fragment.Edit guarded(Fragment sql, int call) {
+        int last = sql.endOfCall(call);
+        String rest = rewritten(sql.slice(call + 1, last + 1));
+        List<String> divisors = DIVISORS.getOrDefault(sql.callAt(call), List.of());
+        int first = sql.startOfName(call);
+        if (sql.at(first - 1).is(".")) {
+            if (!divisors.isEmpty()) {
+                throw new Refusal(refusal());
+            }
+            return new Fragment.Edit(call + 1, last, rest + "." + Sql.identifier(GUARD) + "()");
+        }
+        String before = first < call ? sql.slice(first, call).text() : "";
+        String variances = divisors.stream().map(name -> before + name + rest).collect(Collectors.joining(" + "));
+        return new Fragment.Edit(
+                first,
+                last,
+                "(%s).%s(%s)".formatted(before + sql.callAt(call) + rest, Sql.identifier(GUARD), variances));
+    }
+
+    @Override
+    public String refusal() {
+        return "a variance or correlation of DOUBLE fails on NaN, and this one cannot be checked; write it as"
+                + " corr(y, x) AS name in a SELECT, with FILTER in place of a PIVOT and with OVER outside a macro";
+    }
+}

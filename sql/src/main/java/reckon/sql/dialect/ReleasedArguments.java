@@ -1,0 +1,99 @@
+package reckon.sql.dialect;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import reckon.sql.Sql;
+import reckon.sql.bind.Restrictions;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Token;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Some functions differ from those of DuckDB 1.5 only for rare arguments. A macro stands in for each call, unless a
+ * literal rules those out, so that the usual calls keep their plans.
+ *
+ * <pre>
+ * date_part(unit, day)  =>  "released date_part"(unit, day)
+ * </pre>
+ */
+public record ReleasedArguments() implements Mend {
+    /** A DOUBLE if the part differs from row to row, as the result of 2.0 then is, and else a BIGINT. */
+    private static final String PROBE = "system.main.date_part(if(part IS NULL, 'day', 'year'), DATE '2000-01-01')";
+
+    private static final String SPLIT = "CASE WHEN t = '' AND separator = '' THEN [''] ELSE system.main.%s END";
+
+    static final List<String> MACROS = List.of(
+            """
+            CREATE MACRO "released date_part"(part, x) AS system.main.replace_type(system.main.date_part(\
+            CASE WHEN typeof(%1$s) = 'DOUBLE' AND system.main.lower(part::VARCHAR) IN ('epoch', 'julian', 'jd') \
+            THEN system.main.cast_to_type('(a part with a fraction must be a constant) ' || part::VARCHAR, part) \
+            ELSE part END, x), %1$s, NULL::BIGINT)""".formatted(PROBE),
+            "CREATE MACRO \"released string_split\"(t, separator) AS " + SPLIT.formatted("string_split(t, separator)"),
+            "CREATE MACRO \"released string_split_regex\"(t, separator) AS %s, (t, separator, options) AS %s"
+                    .formatted(
+                            SPLIT.formatted("string_split_regex(t, separator)"),
+                            SPLIT.formatted("string_split_regex(t, separator, options)")),
+            """
+            CREATE MACRO "released substring_grapheme"(t, place) AS system.main.substring_grapheme(t, place), \
+            (t, place, n) AS system.main.substring_grapheme(t, CASE WHEN place BETWEEN -4294967296 AND -%1$s \
+            THEN least(-%1$s, -1) ELSE place END, n)""".formatted("system.main.length_grapheme(t)"));
+
+    private static final Map<String, String> BY_ALIAS = Map.of(
+            "date_part", "date_part",
+            "datepart", "date_part",
+            "string_split", "string_split",
+            "str_split", "string_split",
+            "split", "string_split",
+            "string_to_array", "string_split",
+            "string_split_regex", "string_split_regex",
+            "str_split_regex", "string_split_regex",
+            "regexp_split_to_array", "string_split_regex",
+            "substring_grapheme", "substring_grapheme");
+
+    /** The text decides, since no plan shows a call on constants. */
+    @Override
+    public boolean isFaulty(JsonNode node) {
+        return false;
+    }
+
+    @Override
+    public boolean hidesIn(Mends.Query query) {
+        return query.texts().stream().anyMatch(sql -> !edits(sql).isEmpty());
+    }
+
+    @Override
+    public String rewritten(Fragment sql) {
+        return sql.text(edits(sql));
+    }
+
+    private static List<Fragment.Edit> edits(Fragment sql) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int call = 0; call < sql.size(); call++) {
+            String function = BY_ALIAS.get(sql.callAt(call));
+            if (function != null && !Restrictions.hasColumnList(sql, call) && mayDiffer(function, sql, call)) {
+                int first = ReleasedCalls.followsValue(sql, call) ? call : sql.startOfName(call);
+                edits.add(new Fragment.Edit(first, call, Sql.identifier("released " + function)));
+            }
+        }
+        return edits;
+    }
+
+    private static boolean mayDiffer(String function, Fragment sql, int call) {
+        List<Fragment> arguments = sql.items(call + 1);
+        int deciding = (function.equals("date_part") ? 0 : 1) - (ReleasedCalls.followsValue(sql, call) ? 1 : 0);
+        if (deciding < 0 || deciding >= arguments.size()) {
+            return true;
+        }
+        Fragment argument = arguments.get(deciding);
+        boolean isText = argument.size() == 1 && argument.at(0).kind() == Token.Kind.STRING;
+        boolean isList = argument.at(0).is("[") && argument.closing(0) == argument.size() - 1;
+        return isText ? argument.at(0).text().isEmpty() : !isList;
+    }
+
+    @Override
+    public String refusal() {
+        return "a call of date_part, string_split or substring_grapheme is rewritten to give the result of DuckDB 1.5;"
+                + " give its column an alias, and its arguments no names";
+    }
+}
