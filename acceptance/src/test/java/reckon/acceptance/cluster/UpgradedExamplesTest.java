@@ -68,7 +68,7 @@ class UpgradedExamplesTest {
             assertThat(run(sql, "6", "orders-6", "--again").expect(2).err()).contains("index adopt", "orders-4");
             Path late = Files.writeString(
                     cluster.input().resolve("4/orders/late.csv"), "order_id,customer,amount\n1,c1,1.00\n");
-            Files.setLastModifiedTime(late, FileTime.from(Instant.now().minusSeconds(60)));
+            Files.setLastModifiedTime(late, FileTime.from(Instant.now().minusSeconds(3600)));
             assertThat(adopt(sql, "4", "--run=orders-4").expect(2).err())
                     .contains(inputIsRecorded ? "late.csv" : "read 1 file");
             Files.delete(late);

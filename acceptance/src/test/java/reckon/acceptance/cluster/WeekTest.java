@@ -126,7 +126,7 @@ class WeekTest {
         Files.createDirectories(file.getParent());
         Files.writeString(file, "shipment,customer,shipped,amount\n" + String.join("\n", rows) + "\n");
         // A run would wait to see whether a file that was just written still grows.
-        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(60)));
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(3600)));
     }
 
     private static List<String> table(RunningCluster cluster, String key, String table) {

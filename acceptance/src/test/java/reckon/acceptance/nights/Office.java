@@ -87,7 +87,7 @@ final class Office {
             Files.createDirectories(file.getParent());
             RunningCluster.rows("COPY (" + query + ") TO " + Sql.literal(file.toString())
                     + (options.length == 0 ? "" : " (" + String.join(", ", options) + ")"));
-            return Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(60)));
+            return Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(3600)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -4,7 +4,6 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -36,13 +35,6 @@ import reckon.plan.night.InputRecord;
 
 /** Checks that one run's input is all there: as its list of expected files says, and no longer being written. */
 public final class Delivery {
-    /** Nothing in plain text marks its end, so a file that was written more recently than this may still grow. */
-    private static final Duration QUIET = Duration.ofSeconds(3);
-    /** A file that ends where a writer's buffer would is more likely to be unfinished. */
-    private static final Duration QUIET_AFTER_A_BLOCK = Duration.ofSeconds(12);
-
-    private static final int BLOCK_BYTES = 1 << 10;
-
     private static final int MAX_NAMED = 1_000;
 
     private final InputFiles files;
@@ -161,15 +153,15 @@ public final class Delivery {
     public void awaitWriters(List<Source> sources, Consumer<String> onWait) {
         Map<PinnedFile, Long> unlisted = mayStillGrow(sources);
         Map<PinnedFile, Long> recent = new LinkedHashMap<>(unlisted);
-        recent.keySet().removeIf(file -> quietLeft(file, recent.getOrDefault(file, 0L)) <= 0);
+        QuietTimes.forgetOld();
+        recent.replaceAll((file, written) -> QuietTimes.millisLeft(files.root(), file, written));
+        recent.values().removeIf(left -> left <= 0);
         recent.keySet().stream()
                 .findFirst()
                 .ifPresent(file -> onWait.accept(
                         file.path() + ", which may still be written (no wait if --expect lists its size)"));
         try {
-            Thread.sleep(recent.entrySet().stream()
-                    .mapToLong(file -> quietLeft(file.getKey(), file.getValue()))
-                    .reduce(0, Math::max));
+            Thread.sleep(recent.values().stream().reduce(0L, Math::max));
         } catch (InterruptedException e) {
             throw Parallel.interrupted(e);
         }
@@ -239,11 +231,6 @@ public final class Delivery {
                     file.path()
                             + " is still being written: a process has it open for writing. Repeat the command when that has closed it, or list its size with --expect if it is complete.");
         }
-    }
-
-    private static long quietLeft(PinnedFile file, long writtenMillis) {
-        long quiet = (file.bytes() > 0 && file.bytes() % BLOCK_BYTES == 0 ? QUIET_AFTER_A_BLOCK : QUIET).toMillis();
-        return Math.min(quiet, writtenMillis + quiet - System.currentTimeMillis());
     }
 
     private @Nullable Long listedBytes(String path) {

@@ -3,6 +3,7 @@ package reckon.input.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +166,19 @@ class InputFilesTest {
             out.write('2');
         }
         assertThatThrownBy(() -> delivery.requireFinished(sources)).hasMessageContaining("went from 5 to 6 bytes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 240})
+    void aFileThatGrowsIsNoticedThoughItsServersClockIsBehind(int seconds) throws IOException {
+        Files.setLastModifiedTime(
+                input.write("a/x.csv", "id\n1\n"), FileTime.from(Instant.now().minusSeconds(seconds)));
+        try (Catalog catalog = Catalog.onMachines(machines, 1, input.site, "/night", "/warehouse")) {
+            List<Source> sources = List.of(catalog.pin(Input.spec("x.csv")));
+            Consumer<String> append = _ -> assertDoesNotThrow(() -> input.write("a/x.csv", "id\n1\n2\n"));
+            assertThatThrownBy(() -> new Delivery(files, List.of()).awaitWriters(sources, append))
+                    .hasMessageContaining("went from 5 to 7 bytes");
+        }
     }
 
     @Test
