@@ -125,12 +125,9 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** Judges the runs without claims for one pipeline. */
     private static final class Judge {
-        private record Kind(Set<String> tables, List<String> indexes) {
-            static Kind of(Run run) {
-                Look look = Look.of(run);
-                return new Kind(look.tables(), look.indexes());
-            }
-        }
+        /** Without the names of its series, which may change with the year. */
+        private record Kind(
+                Set<String> tables, List<String> indexes, boolean hasASeriesOfItsOwn, boolean sharesASeries) {}
 
         private final Gaps gaps;
         private final RunProfile pipeline;
@@ -184,7 +181,7 @@ public record Gaps(PublishedRuns published, String index) {
                             : forerunnerBeside(run).isEmpty()
                                     || !(isANeighbours.test(run)
                                             || matches(run, patterns)
-                                            || accustomed.contains(Kind.of(run))));
+                                            || accustomed.contains(kindOf(run))));
         }
 
         /** The last run with the index that was as like this one as the pipeline is. What held for it holds for the pipeline. */
@@ -212,6 +209,21 @@ public record Gaps(PublishedRuns published, String index) {
                             : own.isNoCloserTo(look, skip.scope()));
         }
 
+        private Kind kindOf(Run run) {
+            Look look = Look.of(run);
+            return new Kind(look.tables(), look.indexes(), look.namesASeriesBeyond(own), look.sharesASeriesWith(own));
+        }
+
+        /** Up to stored format 5, a name of its own let a run stand beside the index without any command. */
+        private boolean wasApartBeforeNaming(Run run, Look look) {
+            return run.profile().use().buildsClaims() == null
+                    && (look.indexes().isEmpty()
+                            ? !own.sharesASeriesWith(look)
+                                    && (look.namesASeriesBeyond(own)
+                                            || !own.tables().containsAll(look.tables()))
+                            : !gaps.published.indexes().haveMet(gaps.index, look.indexes()));
+        }
+
         /**
          * Earlier releases let pipelines run side by side without a skip, and those go on. That is not so for a kind of run
          * that was ever adopted, or that is the pipeline itself without an index.
@@ -223,15 +235,12 @@ public record Gaps(PublishedRuns published, String index) {
                 boolean isItself = look.tables().equals(own.tables())
                         && !look.namesASeriesBeyond(own)
                         && own.indexes().containsAll(look.indexes());
-                boolean hadItsIndexUnasked = run.profile().use().buildsClaims() == null
-                        && !look.indexes().isEmpty()
-                        && !gaps.published.indexes().haveMet(gaps.index, look.indexes());
-                if (!isItself && gaps.skipsOf(run).isEmpty() && (hadItsIndexUnasked || wasPassed(run))) {
-                    kinds.add(Kind.of(run));
+                if (!isItself && gaps.skipsOf(run).isEmpty() && (wasApartBeforeNaming(run, look) || wasPassed(run))) {
+                    kinds.add(kindOf(run));
                 }
             }
             if (!kinds.isEmpty()) {
-                gaps.runsWith(Indexes.Origin.ADOPTED).forEach(run -> kinds.remove(Kind.of(run)));
+                gaps.runsWith(Indexes.Origin.ADOPTED).forEach(run -> kinds.remove(kindOf(run)));
             }
             return kinds;
         }

@@ -358,6 +358,16 @@ class IndexRulesTest {
     }
 
     @Test
+    void anUpgradeAsksForAnOldRunOnlyIfItHasNoNameOfItsOwn() {
+        bill("monday", declares(day("1")));
+        for (List<String> series : List.of(List.of("FEE"), List.<String>of())) {
+            var ofFormat5 = new IndexUse(List.of(), List.of(), series, List.of(), Waivers.NONE, 0L, null);
+            ledger.publish("old-" + series.size(), profile(null, ofFormat5));
+        }
+        refuse(declares(day("2")), "1 run(s)", "--run old-0");
+    }
+
+    @Test
     void pipelinesThatAnEarlierReleaseLetRunSideBySideGoOn() {
         List<String> fees = List.of("invoices", "fees");
         bill("monday", declares(day("1")));

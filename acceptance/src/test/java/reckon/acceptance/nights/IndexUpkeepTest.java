@@ -233,6 +233,7 @@ class IndexUpkeepTest {
         assertThat(office.call(List.of("index", "list", "$own")).out()).contains("to-5: adopted, 2 key(s)");
 
         office.write("in.parquet", "FROM range(3) t(id)");
+        office.adopt(sql + INDEX, "--run=$own-to-3").expect(0);
 
         office.retire("to-3");
         office.write("in.parquet", "FROM range(5) t(id)");
@@ -327,6 +328,20 @@ class IndexUpkeepTest {
                         .expect(2)
                         .err())
                 .contains("picked at random");
+    }
+
+    @Test
+    void aQueryMustNotSwapTheIndexsColumns() {
+        String sql = "CREATE TABLE $own_billed AS SELECT id, id + 7 AS depot FROM 'in.parquet';";
+        String indexed = sql + INDEX.replace("(id)", "(depot, id)");
+        office.publish("first", sql);
+        assertThat(office.adoptRuns(indexed, "first", "--from=SELECT id, depot FROM $own_billed")
+                        .expect(2)
+                        .err())
+                .contains("in its order: [depot, id]");
+        office.adoptRuns(indexed, "first", "--from=SELECT depot, id + 0 FROM $own_billed")
+                .expect(0);
+        office.assertClaimed(indexed);
     }
 
     @Test

@@ -86,7 +86,10 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             StandingClaims claims = new StandingClaims(published);
             catalog.show(claims);
             BindSettings settings = new BindSettings(
-                    request.variables(), now, request.timeZone(), new Histories(claims::history, request.waivers()));
+                    request.variables(),
+                    now,
+                    request.timeZone(),
+                    new Histories(claims::history, request.waivers(), published.buildsClaims()));
             Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, samples, delivery, laps));
             laps.note(catalog.account());
             published.checkSpelling(pipeline);

@@ -276,7 +276,9 @@ final class StatementBinder {
         if (read.spec().published()) {
             names.requireCaseOfOutputs(read.spec().globs());
         }
-        if (read.spec().published() && source.files().isEmpty()) {
+        if (read.spec().published()
+                && source.files().isEmpty()
+                && !settings.histories().buildsClaims()) {
             // On the first night there is nothing to read. A misspelt name would look the same, and bill twice.
             for (String glob : read.spec().globs()) {
                 if (!names.isOutputIn(glob)) {

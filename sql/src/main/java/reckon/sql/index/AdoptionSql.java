@@ -191,7 +191,10 @@ public final class AdoptionSql {
     /** Refuses a query's columns unless they can be those of an index with these names. */
     public static List<KeyColumn> asKey(List<Column> found, List<String> names) {
         try {
-            if (found.size() != names.size()) {
+            List<String> given = Lists.map(found, column -> column.name().toLowerCase(Locale.ROOT));
+            if (given.size() != names.size()
+                    || given.stream()
+                            .anyMatch(name -> names.contains(name) && names.indexOf(name) != given.indexOf(name))) {
                 throw new Refusal("the query must have exactly the index's columns, in its order: " + names);
             }
             return IntStream.range(0, names.size())
