@@ -10,6 +10,8 @@
 
 **Wrong guess.** Looking only at the last epoch needed no new field, but a later backup can lose an older entry.
 
+**Second find.** Another tester (a model) cut off the logbook's end, and kept the later manifests. A run of the last entry's ledger that no entry names now stops `recover` too (`RestoresTest.aRestoreWhoseLogbookEnds...`).
+
 **Cost.** Logbook format 5. A hole that an earlier release passed over needs `--accept-loss` at the next recovery of a lost ledger.
 
 **Test.** `CustodyOnEachStoreTest.aRecoveryWaitsForARestore...`.

@@ -12,6 +12,9 @@ And each coordinator notes in its credentials that they have had a warehouse at 
 
 **Weighed.** A flag on `init` breaks every set-up script, which then carries the flag into the next loss. "The parent is empty" fails on a mount point with a stray file.
 
+**Wrong guess.** The folder was checked only at the first start. A tester (a model) dropped the mount after that. It is now checked again before founding, and a ledger that
+has seen another's warehouse notes that and founds none (`RestoresTest.aNewLedgerThatHasSeen...`).
+
 **Left.** New or read-only credentials with an empty S3 prefix, or with a folder that someone has made, are the same bytes as a first installation. Only `--last-seen` tells them apart.
 
 **Test.** `WarehouseIdentityTest.coordinatorsThatAreSetUpAfresh...` and `.norDoThoseWhoseCredentials...`.

@@ -143,6 +143,9 @@ public final class Custody {
                         .then(_ -> Later.each(
                                 term.read(survey::revivedTokens),
                                 token -> term.require(new Command.Revoke(token.name()))))
+                        .then(_ -> Later.onlyIf(
+                                term.read(survey::meetsAnothersWarehouse),
+                                () -> term.require(new Command.Remember(Survey.MET_A_WAREHOUSE, ""))))
                         .then(_ -> learnFrom(survey)))
                 .run(found -> {
                     if (!(found instanceof Standing.Unseen)) {

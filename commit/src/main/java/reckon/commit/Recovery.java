@@ -252,6 +252,11 @@ public final class Recovery {
                                     + " the series that were started. Restore that too; on S3 it is under PREFIX.data. If it is lost for good, run %s")
                             .formatted(address, Survey.ACCEPT_LOSS));
         }
+        term.read(survey::runBeyondTheLogbook).ifPresent(run -> {
+            throw refusal(
+                    "the logbook of the warehouse %s ends before run '%s', so its copy or restore is not complete. Complete it, or run %s"
+                            .formatted(address, run.key(), Survey.ACCEPT_LOSS));
+        });
         if (isEmptyAndFoundedByThisLedger(last) && survey.contents().receipts().isEmpty()) {
             throw refusal(
                     "the warehouse %s was empty when this ledger met it, so there is nothing to recover from. Mount or restore the right one. If it is lost for good, run %s"

@@ -41,6 +41,9 @@ public record Survey(
         String lacking) {
     static final String RECOVER = "`reckon coordinator recover`";
     static final String ACCEPT_LOSS = "`reckon coordinator recover --accept-loss`";
+    /** The note of a ledger that has found another's warehouse before it had its own, and so is not the first. */
+    static final String MET_A_WAREHOUSE = "met a warehouse";
+
     private static final String WAY_ON = ". Mount or restore the right one. If it is lost for good, run " + ACCEPT_LOSS;
 
     private static final int SHORT_HISTORY_RUNS = 64;
@@ -89,7 +92,9 @@ public record Survey(
                 : term.ask(new Request.DescribeAgainst(known));
         return missing.then(keys -> revived.then(run -> lacking.map(how -> new Survey(
                 term.warehouseAddress,
-                term.effects.isFounder(),
+                known == null
+                        && term.read(view -> view.remembered(MET_A_WAREHOUSE)).isEmpty()
+                        && term.effects.isFounder(),
                 known,
                 runs,
                 found.logbook(),
@@ -121,6 +126,24 @@ public record Survey(
                         || receipts.stream()
                                 .noneMatch(receipt -> receipt.runId().equals(run.id())))
                 .findFirst());
+    }
+
+    boolean meetsAnothersWarehouse(LedgerView view) {
+        return isFounder
+                && (!contents.receipts().isEmpty()
+                        || logbook.entries().stream()
+                                .anyMatch(entry -> !entry.ledgerId().equals(view.ledgerId())));
+    }
+
+    /** A run gets its entry before its manifest, so one of the logbook's last writer without an entry shows that the end is lost. */
+    Optional<Receipt> runBeyondTheLogbook(LedgerView view) {
+        Logbook.Entry last = logbook.last();
+        Set<String> entered = Set.copyOf(Lists.map(logbook.receipts(), Receipt::runId));
+        return view.unknownOf(contents.receipts()).stream()
+                .filter(run -> last != null && run.ledgerId().equals(last.ledgerId()))
+                .filter(run ->
+                        run.profile().recorded() && run.retention() == Retention.KEPT && !entered.contains(run.runId()))
+                .findFirst();
     }
 
     /** None if another ledger has taken the warehouse over. */
@@ -191,7 +214,7 @@ public record Survey(
         }
         return isFounder
                 ? Optional.empty()
-                : Optional.of("the warehouse %s is empty or not mounted, and this coordinator's folder was lost%s"
+                : Optional.of("the warehouse %s is empty or not mounted, and this ledger may not be its first%s"
                         .formatted(address, WAY_ON));
     }
 

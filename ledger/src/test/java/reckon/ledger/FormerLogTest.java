@@ -70,7 +70,18 @@ class FormerLogTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "format-5", "0.10.0", "0.11.0", "format-6", "0.12.0"
+            strings = {
+                "0.5.0",
+                "0.6.0",
+                "0.7.0",
+                "0.8.0",
+                "0.9.0",
+                "format-5",
+                "0.10.0",
+                "0.11.0",
+                "format-6",
+                "0.12.0",
+                "format-7"
             })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
@@ -181,6 +192,31 @@ class FormerLogTest {
                     .extracting(adopted ->
                             ((Amendment.Adopted) adopted).duplicates().keys())
                     .containsExactly(1L, 1L);
+        }
+    }
+
+    @Test
+    void theFailuresStandstillsMachinesAndScopesOfFormat7AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("format-7");
+        Replica replica = new Replica();
+        List<String> unconfirmed = new ArrayList<>();
+        for (LogEntryProto entry : entries) {
+            apply(replica, entry);
+            unconfirmed.addAll(replica.view().unconfirmedFailures());
+        }
+        assertThat(unconfirmed).contains(idOf("format-7", "late-cancelled"));
+
+        for (LedgerView view : List.of(fromSnapshot("format-7", entries).view(), replica.view())) {
+            assertThat(view.unconfirmedFailures()).isEmpty();
+            assertThat(view.machines()).containsOnlyKeys("w1");
+            assertThat(view.execution(idOf("format-7", "late-still"))
+                            .orElseThrow()
+                            .stillSinceMillis())
+                    .isPositive();
+            assertThat(view.amendments())
+                    .flatExtracting(Amendment.Batch::amendments)
+                    .filteredOn(amendment -> amendment instanceof Amendment.Skipped skip && skip.scope() != null)
+                    .hasSize(2);
         }
     }
 

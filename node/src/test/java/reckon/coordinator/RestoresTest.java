@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.apache.commons.io.file.PathUtils;
@@ -29,6 +30,7 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.s3.S3Address;
+import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
 /** A restore gives the same history back, or is refused, and no loss leaves a run without a way on. */
@@ -61,6 +63,64 @@ class RestoresTest {
         try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), folder())) {
             assertThatThrownBy(() -> rebuilt.recover(false)).hasMessageContainingAll(".reckon", "--accept-loss");
             assertThat(rebuilt.recover(true)).isOne();
+        }
+    }
+
+    @Test
+    void aRestoreWhoseLogbookEndsBeforeItsRunsNeedsItsLossAcceptedOnce() throws Exception {
+        Records records = folder().open().records();
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), folder())) {
+            publish(lost, commit(lost, folder(), "monday", 1_000));
+            publish(lost, commit(lost, folder(), "tuesday", 2_000));
+        }
+        records.delete(Collections.max(records.names("log-")));
+
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), folder())) {
+            assertThatThrownBy(() -> rebuilt.recover(false)).hasMessageContainingAll("'tuesday'", "--accept-loss");
+            assertThat(rebuilt.recover(true)).isEqualTo(2);
+        }
+        try (Keeper later = Keeper.founding(root.resolve("later"), folder())) {
+            assertThat(later.recover(false)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aNewLedgerThatHasSeenAnothersWarehouseFoundsNoneWhenThatIsAway() throws Exception {
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), folder())) {
+            lost.bill("monday");
+        }
+        try (Keeper fresh = Keeper.founding(root.resolve("fresh"), folder())) {
+            assertThat(fresh.problem()).contains("'monday'");
+        }
+        Files.move(root.resolve("warehouse"), root.resolve("away"));
+
+        try (Keeper fresh = Keeper.resuming(root.resolve("fresh"), folder())) {
+            assertThat(fresh.problem()).contains("not mounted");
+            Files.move(root.resolve("away"), root.resolve("warehouse"));
+            fresh.recover(false);
+            assertThat(fresh.bill("tuesday")).isEqualTo(3);
+        }
+    }
+
+    /** Nothing shows that it was never visible, so its claims stand until an operator gives them up. */
+    @Test
+    void anEnteredRunWithoutNumbersOrFilesIsMissingAndCanBeGivenUp() throws Exception {
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), folder())) {
+            assertThat(lost.custody.enter(commit(lost, folder(), "night", 1_000)))
+                    .isTrue();
+        }
+        PathUtils.deleteDirectory(root.resolve("warehouse.staging"));
+
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), folder())) {
+            rebuilt.recover(false);
+            assertThat(rebuilt.missing.contains(rebuilt.run("night"))).isTrue();
+
+            rebuilt.retire("night");
+            assertThat(rebuilt.custody.amend(List.of(new Amendment.Forgotten("night", "ids"))))
+                    .isTrue();
+            assertThat(rebuilt.majority.read(LedgerView::published).indexes().heldBy(rebuilt.run("night")))
+                    .isEmpty();
+            publish(rebuilt, commit(rebuilt, folder(), "again", 2_000));
         }
     }
 

@@ -42,6 +42,14 @@ class StoredFormat5Test {
     }
 
     @Test
+    void readsALogbookOfFormat5WhoseRecoveryGaveUpAnEntry() {
+        Logbook.Reading logbook = new Logbook(Warehouse.open("src/test/resources/format-5/logbook")).read(null);
+        assertThat(logbook.damage()).isEmpty();
+        assertThat(logbook.entries()).flatExtracting(Logbook.Entry::holes).containsExactly(3L);
+        assertThat(logbook.holesSince(null)).isEmpty();
+    }
+
+    @Test
     void readsTheRunsAndTheFormulasOfRelease0120() throws IOException {
         PathUtils.copyDirectory(Path.of("src/test/resources/release-0.12.0/warehouse"), folder);
         Warehouse warehouse = Warehouse.open(folder.toString());

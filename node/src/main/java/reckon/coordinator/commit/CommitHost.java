@@ -28,6 +28,7 @@ import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
 import reckon.coordinator.Threads;
 import reckon.coordinator.admission.Holds;
+import reckon.coordinator.custody.Founding;
 import reckon.coordinator.custody.MissingRuns;
 import reckon.coordinator.custody.SecondOpinion;
 import reckon.input.Parallel;
@@ -159,7 +160,7 @@ public final class CommitHost implements AutoCloseable {
 
         @Override
         public boolean isFounder() {
-            return majority.isFounder();
+            return majority.isFounder() && Founding.hasPlace(services.warehouseAddress(), services.scratch());
         }
 
         @Override

@@ -48,6 +48,16 @@ public final class Founding {
         }
     }
 
+    /** As {@link #requirePlace}, for a mount that may have dropped since the start. */
+    public static boolean hasPlace(String warehouse, Path ledgerFolder) {
+        try {
+            requirePlace(warehouse, ledgerFolder);
+            return true;
+        } catch (IOException | ReckonException away) {
+            return false;
+        }
+    }
+
     private static boolean isMountPoint(Path folder) throws IOException {
         return Files.isDirectory(folder)
                 && !Files.getFileStore(folder).equals(Files.getFileStore(folder.resolve("..")));
