@@ -51,6 +51,8 @@ import reckon.plan.ReckonException;
 record TableSnapshot(String name, String metadataFile, List<TableField> fields, TableScan scan, Locations locations)
         implements Tables.Snapshot {
     private static final int LATEST_FORMAT = 3;
+    private static final int MOST_FILES = 1_000_000;
+    private static final int MOST_PAIRS = 20_000_000;
 
     private record Input(TableStore store, Locations locations) implements FileIO {
         @Override
@@ -105,7 +107,13 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
 
     @Override
     public List<TableFile> files(Expr filter) {
+        return files(filter, MOST_FILES, MOST_PAIRS);
+    }
+
+    /** @param mostPairs of a data file and a shared file of deletes. Data files that share the same ones count once. */
+    List<TableFile> files(Expr filter, int mostFiles, int mostPairs) {
         return naming(metadataFile, () -> {
+            long pairs = 0;
             List<TableFile> files = new ArrayList<>();
             IdentityHashMap<DeleteFile, PartitionDeletes> knownFiles = new IdentityHashMap<>();
             Map<List<PartitionDeletes>, List<PartitionDeletes>> knownLists = new HashMap<>();
@@ -128,12 +136,24 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                                 .filter(deletes -> !ContentFileUtil.isFileScoped(deletes))
                                 .map(deletes -> knownFiles.computeIfAbsent(deletes, this::partitionDeletesOf))
                                 .toList();
+                        pairs += knownLists.containsKey(shared) ? 0 : shared.size();
+                        requireAtMost(mostPairs, pairs, "pairs of a data file and a file of deletes");
+                        requireAtMost(mostFiles, files.size() + 1L, "data files");
                         files.add(fileOf(task, knownLists.computeIfAbsent(shared, first -> first)));
                     }
                 }
             }
             return files;
         });
+    }
+
+    private void requireAtMost(int limit, long count, String what) {
+        if (count > limit) {
+            throw new ReckonException(
+                    DATA,
+                    "The scan of %s has more than %d %s. Filter by its partitions, or compact it, as Spark's rewrite_data_files can."
+                            .formatted(metadataFile, limit, what));
+        }
     }
 
     /** The library may bind a filter's names to the newest schema, so only those count that mean the same there. */
