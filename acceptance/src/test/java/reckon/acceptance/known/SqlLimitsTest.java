@@ -64,6 +64,17 @@ class SqlLimitsTest {
                 () -> assertThatCode(() -> reference(sql, out)).doesNotThrowAnyException());
     }
 
+    @Test
+    void theReferencePassesAnIntervalToASubquery(@TempDir Path out) {
+        String sql = START + """
+                CREATE TABLE result AS SELECT (SELECT count(*) FROM t WHERE to_days(k) < span) AS shorter
+                FROM (SELECT to_hours(i) AS span FROM t)""";
+        engine.run(sql, InProcess.OPTIONS);
+        ExpectedToFail.because(
+                "the reference refuses it even where 1 month and 30 days give one result",
+                () -> assertThatCode(() -> reference(sql, out)).doesNotThrowAnyException());
+    }
+
     private static void reference(String sql, Path out) {
         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out);
     }
