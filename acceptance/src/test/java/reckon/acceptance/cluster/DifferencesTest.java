@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Comparisons;
 import tools.jackson.databind.JsonNode;
 
@@ -189,14 +188,15 @@ class DifferencesTest {
     }
 
     @Test
-    void namesThatDifferInTheCaseOfAnUmlautAreTwoColumns() {
-        String sql = "CREATE TABLE umlauts AS SELECT %d AS \"Ä\", 'x' AS \"ä\"";
-        JsonNode found = cluster.call("diff", tried(sql.formatted(1)), tried(sql.formatted(2)))
-                .expect(1)
-                .json();
-        ExpectedToFail.because(
-                "a file with the columns Ä and ä cannot be read",
-                () -> assertThat(rowsOf(found.at("/tables/0"))).containsExactly("-1 [\"1\",\"x\"]", "1 [\"2\",\"x\"]"));
+    void columnsThatCouldNotBeReadBackAreNotPublished() {
+        String sql = "CREATE VIEW v AS SELECT 1 AS \"Ä\", 'x' AS \"ä\"; CREATE TABLE umlauts AS SELECT %s FROM v";
+        assertThat(cluster.run("umlauts", sql.formatted("*"))
+                        .json()
+                        .path("error")
+                        .asString())
+                .contains("differ only in case", "rename one");
+        String renamed = sql.formatted("\"Ä\", \"ä\" AS a, 2 AS A");
+        cluster.call("diff", tried(renamed), tried(renamed)).expect(0);
     }
 
     /** A restored ledger can know a comparison that has expired since its backup. */

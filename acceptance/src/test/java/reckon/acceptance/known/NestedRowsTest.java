@@ -11,7 +11,8 @@ import reckon.acceptance.cluster.RunningCluster;
 class NestedRowsTest {
     @Test
     void oneIsFoundInASubqueryInLinearTime(@TempDir Path folder) throws IOException {
-        try (RunningCluster cluster = new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "1g")) {
+        try (RunningCluster cluster =
+                new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "1g")) {
             String side = "SELECT CASE WHEN i %% 5 > 0 THEN i * %1$d END AS a, i * %1$d AS b FROM range(%2$d) t(i)";
             cluster.writeInput("a.parquet", side.formatted(1, 2_000_000));
             cluster.writeInput("b.parquet", side.formatted(3, 200_000));

@@ -29,14 +29,26 @@ class TableSnapshotTest {
                     new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())));
             for (int commit = 0; commit < 4; commit++) {
                 table.newRowDelta()
-                        .addRows(DataFiles.builder(table.spec()).withPath("/lake/rows-" + commit + ".parquet").withFileSizeInBytes(9).withRecordCount(2).build())
-                        .addDeletes(FileMetadata.deleteFileBuilder(table.spec()).ofPositionDeletes().withPath("/lake/deletes-" + commit + ".parquet").withFileSizeInBytes(9).withRecordCount(1).build())
+                        .addRows(DataFiles.builder(table.spec())
+                                .withPath("/lake/rows-" + commit + ".parquet")
+                                .withFileSizeInBytes(9)
+                                .withRecordCount(2)
+                                .build())
+                        .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
+                                .ofPositionDeletes()
+                                .withPath("/lake/deletes-" + commit + ".parquet")
+                                .withFileSizeInBytes(9)
+                                .withRecordCount(1)
+                                .build())
                         .commit();
             }
-            TableSnapshot snapshot = new TableSnapshot("db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""));
+            TableSnapshot snapshot = new TableSnapshot(
+                    "db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""));
             assertThat(snapshot.files(Expr.Literal.TRUE, 4, 10)).hasSize(4);
-            assertThatThrownBy(() -> snapshot.files(Expr.Literal.TRUE, 3, 10)).hasMessageContainingAll("v1.json", "3 data files");
-            assertThatThrownBy(() -> snapshot.files(Expr.Literal.TRUE, 4, 9)).hasMessageContainingAll("v1.json", "9 pairs");
+            assertThatThrownBy(() -> snapshot.files(Expr.Literal.TRUE, 3, 10))
+                    .hasMessageContainingAll("v1.json", "3 data files");
+            assertThatThrownBy(() -> snapshot.files(Expr.Literal.TRUE, 4, 9))
+                    .hasMessageContainingAll("v1.json", "9 pairs");
         }
     }
 }

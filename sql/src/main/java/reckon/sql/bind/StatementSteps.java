@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
@@ -64,6 +65,9 @@ final class StatementSteps {
 
     void take(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
         names.noteReads(definition, plan);
+        if (definition.kind() == Definition.Kind.TABLE) {
+            requireReadableNames(plan);
+        }
         List<String> columns = Nodes.list(plan, "expressions").stream()
                 .map(StatementSteps::declaration)
                 .toList();
@@ -195,5 +199,16 @@ final class StatementSteps {
                 ? project.input()
                 : rows.rel();
         return new Relation(new Rel.Project(rel, List.copyOf(assignments)), slots, order);
+    }
+
+    /** DuckDB tells repeated names apart only by the letters A to Z, and no scan could read the others back. */
+    private static void requireReadableNames(JsonNode plan) {
+        List<String> columns = Lists.map(Nodes.list(plan, "expressions"), column -> Nodes.text(column, "alias"));
+        for (List<String> alike : Lists.grouped(columns, name -> name.toLowerCase(Locale.ROOT))) {
+            if (alike.size() > 1) {
+                throw new Refusal("the columns " + Sql.commas(alike, Sql::identifier)
+                        + " differ only in case, so the table could not be read back; rename one");
+            }
+        }
     }
 }
