@@ -125,6 +125,31 @@ class DeliveryTest {
     void aCsvFileThatIsStillBeingWrittenIsNotBilledShort() throws Exception {
         Path file = office.write("orders/a.csv", events(0, 100));
         String line = "7,7,1.00,dock 0,2027-01-04 00:00:07\n";
+        Instant written = Instant.now();
+        Files.writeString(file, line, StandardOpenOption.APPEND);
+        var submitted = CompletableFuture.supplyAsync(() -> office.submit("first", COUNT), Thread::startVirtualThread);
+        int rows = 101;
+        boolean hasStalled = false;
+        for (; !submitted.isDone(); rows += 100) {
+            Thread.sleep(2_000);
+            Instant quiet = written.plusSeconds(3);
+            written = Instant.now();
+            Files.writeString(file, line.repeat(100), StandardOpenOption.APPEND);
+            hasStalled |= Instant.now().isAfter(quiet);
+        }
+        // If the machine has held the writer up for three seconds, the file counts as finished.
+        if (!hasStalled || submitted.get().hasNonNull("error")) {
+            assertThat(submitted.get().path("error").asString(""))
+                    .containsPattern("orders/a.csv (is still being written|has changed)");
+        }
+        assertThat(RunningCluster.table(office.publish(hasStalled ? "second" : "first", COUNT), "total"))
+                .containsExactly("" + rows);
+    }
+
+    @Test
+    void norIsOneThatGrowsWhileItsRunIsQueued() throws Exception {
+        Path file = office.write("orders/a.csv", events(0, 100));
+        String line = "7,7,1.00,dock 0,2027-01-04 00:00:07\n";
         String index = " CREATE UNIQUE INDEX $own ON total_$own (n);";
         String count = "CREATE TABLE total_$own AS SELECT count(*) AS n FROM read_csv('orders/*.csv');" + index;
         // The night waits for this run's index, so its file grows before it ends however slow the test is.
