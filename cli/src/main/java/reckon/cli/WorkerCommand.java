@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.input.store.Scratch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -107,6 +108,7 @@ final class WorkerCommand implements Callable<Integer> {
                 new SiteService(settings.inputRoots())::handle)) {
             var onSignal = new Thread(() -> {
                 worker.drain();
+ Scratch.remove();
                 // Java would otherwise exit with the signal's number.
                 Runtime.getRuntime().halt(Main.DONE);
             });

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.input.store.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,7 +79,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 List.of(Message.class, SiteMessage.class, GateMessage.class),
                 new FromWorkers());
         Path scratch = config.folder().resolve("scratch");
-        Folders.deleteIfPossible(scratch);
+ Folders.deleteIfPossible(scratch);
+ Scratch.sweep();
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
         Majority majority = new Majority(

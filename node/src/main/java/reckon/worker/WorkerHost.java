@@ -483,13 +483,18 @@ final class WorkerHost implements WorkerEffects, Receiver {
         return failure;
     }
 
-    /** Returns whether all tasks have ended. */
-    boolean stop() {
+    /** Cancels the tasks, and tells nobody of their ends. */
+ void fallSilent() {
         onCore(_ -> {
             stopped = true;
             core.close();
         });
-        measuring.shutdownNow();
+        }
+
+/** Returns whether all tasks have ended. */
+ boolean stop() {
+ fallSilent();
+ measuring.shutdownNow();
         transport.close();
         List.of(sender, chores, examiner, taskThreads, foldThreads, uploads, smallUploads)
                 .forEach(ExecutorService::shutdown);

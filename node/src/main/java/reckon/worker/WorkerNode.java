@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.input.store.Scratch;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -84,6 +85,7 @@ public final class WorkerNode implements AutoCloseable {
         lockFile = lock(settings.dir());
         scratch = settings.dir().resolve("scratch");
         Folders.delete(scratch);
+ Scratch.sweep();
         runner = runners.apply(Files.createDirectories(scratch.resolve("tasks")));
         Path blocks = Files.createDirectories(scratch.resolve("blocks"));
         host = new WorkerHost(settings, messaging, new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
@@ -104,9 +106,11 @@ public final class WorkerNode implements AutoCloseable {
         return file;
     }
 
-    /** Takes no new task, and returns within 25 s, once other workers have what runs still need. */
+    /** Takes no new task, and returns within 25 s, once other workers have what runs still need. The process must then end. */
     public void drain() {
         host.drain();
+ host.fallSilent();
+ Folders.deleteIfPossible(scratch);
     }
 
     /** Waits for an internal error, after which the worker is silent and its process should end. */

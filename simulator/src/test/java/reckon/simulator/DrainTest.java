@@ -1,5 +1,7 @@
 package reckon.simulator;
 
+import reckon.protocol.Report;
+import reckon.protocol.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -111,5 +113,19 @@ class DrainTest {
                 .at(25, s -> assertThat(s.simulation.workers()).hasSize(MACHINES - 1))
                 .at(27, s -> assertThat(s.simulation.workers()).hasSize(MACHINES - 2));
         assertThat(night.run().seconds()).isGreaterThan(27);
+    }
+
+    @Test
+    void aWorkerStaysForARunThatTheNewLeaderHasNotTakenOverYet() {
+        Scenario night = settlement(Mode.KEEP)
+                .at(5, s -> s.faults.kill(s.leader(), Faults.FOR_GOOD))
+                .at(5.1, s -> drain(s, MACHINES / 3));
+        night.simulation.network.tap = (_, _, packet) -> packet.message() instanceof Message.FromWorker from
+                        && from.report() instanceof Report.Shape
+                        && night.simulation.events.seconds() < 9
+                ? List.of()
+                : List.of(packet);
+
+        assertThat(night.run().extraWorkOver(settlement(Mode.KEEP).run())).isLessThan(0.03);
     }
 }

@@ -1,5 +1,6 @@
 package reckon.coordinator.catalog;
 
+import reckon.coordinator.Threads;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class CatalogHost implements Ledger {
 
     public static CatalogHost start(Services services, Publisher publisher, long term) {
         CatalogHost host = new CatalogHost(services, publisher, term);
-        Thread.ofPlatform().name("catalog").daemon().start(host::follow);
+        Threads.keepUp("catalog", host::follow);
         return host;
     }
 

@@ -1,5 +1,6 @@
 package reckon.coordinator.checks;
 
+import reckon.coordinator.Threads;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -75,7 +76,7 @@ public final class Scrubber {
     }
 
     public void start() {
-        Thread.ofPlatform().name("scrubber").daemon().start(() -> {
+        Threads.keepUp("scrubber", () -> {
             while (!publisher.isClosed()) {
                 try {
                     awaitTurn();

@@ -55,8 +55,8 @@ public final class Housekeeping implements AutoCloseable {
                 }
             } catch (NotLeaderException e) {
                 LOG.debug("The next leader looks through the warehouse", e);
-            } catch (RuntimeException e) {
-                LOG.warn("Could not look through the warehouse: {}", e.toString());
+            } catch (RuntimeException | Error e) {
+ LOG.warn("Could not look through the warehouse: {}", e.toString());
             }
         };
         var _ = thread.scheduleWithFixedDelay(round, PAUSE.toMillis(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);

@@ -64,7 +64,8 @@ import reckon.schedule.WorkerView;
 public final class SchedulerHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
 
-    private static final int RECORDS_KEPT = 20;
+    private static final String ROOM = "earlier runs of many files to end";
+ private static final int RECORDS_KEPT = 20;
     private static final int MOST_QUESTIONS = 2048;
 
     /** A running run, as of one moment. */
@@ -92,7 +93,9 @@ public final class SchedulerHost implements AutoCloseable {
     private final Publisher publisher;
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
     private final DecodedPlans plans = new DecodedPlans();
-    private final Measuring measuring;
+    private final PlanRoom room = new PlanRoom();
+ private final Set<String> withoutRoom = new HashSet<>();
+ private final Measuring measuring;
     private final NotedStandstills standstills = new NotedStandstills(new HostEffects());
     private Scheduler scheduler;
 
@@ -189,7 +192,12 @@ public final class SchedulerHost implements AutoCloseable {
         return ask(() -> progressNow(runId));
     }
 
-    /** Of a running run, or of one of the last that ended under this leader. */
+    /** What a run waits for that has its turn, and has not begun. */
+public Optional<String> obstacleOf(String runId) {
+return ask(() -> Optional.of(ROOM).filter(_ -> withoutRoom.contains(runId)));
+}
+
+/** Of a running run, or of one of the last that ended under this leader. */
     public Optional<RunRecord> record(String runId) {
         return ask(() -> recordNow(runId).or(() -> Optional.ofNullable(ended.get(runId))));
     }
@@ -237,6 +245,7 @@ public final class SchedulerHost implements AutoCloseable {
         }
         scheduler.end(runId, now());
         active.remove(runId);
+ room.release(runId);
         decisions.forget(runId);
         revising.remove(runId);
     }
@@ -247,6 +256,7 @@ public final class SchedulerHost implements AutoCloseable {
                         .toList());
         List<String> ids = open.stream().map(Run::id).toList();
         failing.retainAll(ids);
+ withoutRoom.clear();
         for (String runId : List.copyOf(active.keySet())) {
             // One that is queued has lost its turn to a higher run.
             if (open.stream().noneMatch(run -> run.id().equals(runId) && run.state() != Run.State.QUEUED)) {
@@ -276,7 +286,7 @@ public final class SchedulerHost implements AutoCloseable {
         return progressNow(run.id())
                 .map(progress -> progress.view().waitingFor())
                 .or(() -> services.majority().read(view -> view.obstacleOf(run)))
-                .orElse("its plan");
+                .orElse(withoutRoom.contains(run.id()) ? ROOM : "its plan");
     }
 
     /** A run that waits for its turn counts as moving, since the runs before it have their own limits. */
@@ -287,7 +297,7 @@ public final class SchedulerHost implements AutoCloseable {
         for (Run run : open) {
             boolean isInLine = run.state() == Run.State.QUEUED
                     && services.majority().read(view -> view.obstacleOf(run)).isPresent();
-            long movedMillis = isInLine ? now() : scheduler.movedMillis(run.id());
+            long movedMillis = isInLine || withoutRoom.contains(run.id()) ? now() : scheduler.movedMillis(run.id());
             services.majority()
                     .read(view -> view.execution(run.id()))
                     .ifPresent(
@@ -310,7 +320,11 @@ public final class SchedulerHost implements AutoCloseable {
             // Replanning gives it another.
             return;
         }
-        ActiveRun started;
+        if (!room.admits(run.id(), run.priorityForSlots(), execution.plan().length)) {
+withoutRoom.add(run.id());
+return;
+}
+ActiveRun started;
         try {
             started = new ActiveRun(run, execution, plans.of(execution.plan()), services.warehouseAddress());
         } catch (RuntimeException e) {
@@ -320,6 +334,7 @@ public final class SchedulerHost implements AutoCloseable {
             return;
         }
         active.put(run.id(), started);
+room.take(run.id(), run.priorityForSlots(), started.plan().stages().sources().stream().mapToLong(source -> source.files().size()).sum());
         revising.remove(run.id());
         if (run.state().isUndecided() && started.plan().revisable().mayChange()) {
             revising.put(run.id(), new Revising(run.id(), started.plan()));

@@ -1,5 +1,7 @@
 package reckon.sql.lower;
 
+import reckon.sql.script.Limits;
+import reckon.sql.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -44,7 +46,10 @@ record AggregateReader(Context context, JsonNode node) {
         List<List<Integer>> sets = Nodes.list(node, "grouping_sets").stream()
                 .map(AggregateReader::positions)
                 .toList();
-        if (sets.size() <= 1) {
+        if (sets.size() > Limits.GROUPING_SETS) {
+throw new Refusal("a GROUP BY has %d grouping sets, and the limit is %d; list those that you need with GROUPING SETS".formatted(sets.size(), Limits.GROUPING_SETS));
+}
+if (sets.size() <= 1) {
             return groupBy(sets.isEmpty() ? all : sets.getFirst(), input);
         }
         if (Nodes.all(node.path("groups")).stream().anyMatch(AggregateReader::cannotRepeat)

@@ -10,11 +10,12 @@ import reckon.plan.ReckonException;
 
 /** This process's private folder for samples, and for copies of objects that DuckDB has to read. */
 public final class Scratch {
-    /** Made only when a file needs it, so that a worker that is killed leaves nothing behind. */
-    public static final Path FOLDER =
-            Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath().resolve("reckon-input-" + UUID.randomUUID());
+    private static final OwnedFolder OWN = new OwnedFolder(Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(), "reckon-input-");
 
-    private static boolean created;
+/** Made only when a file needs it. */
+public static final Path FOLDER = OWN.path;
+
+    
     private static long files;
 
     private Scratch() {}
@@ -22,20 +23,24 @@ public final class Scratch {
     /** A name that nothing else has. The caller deletes the file. */
     public static synchronized Path newPath(String suffix) {
         try {
-            // A cleaner of temporary folders may have removed it while the process was idle.
-            if (!created || !Files.isDirectory(FOLDER)) {
-                Files.createDirectory(
-                        FOLDER, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-                FOLDER.toFile().deleteOnExit();
-                created = true;
-            }
+            OWN.make();
             return FOLDER.resolve(++files + suffix);
         } catch (IOException e) {
             throw ReckonException.of("create " + FOLDER, e);
         }
     }
 
-    public static Path write(Path path, byte[] content) {
+    /** Deletes the folders that killed processes have left. */
+public static void sweep() {
+OWN.sweep();
+}
+
+/** For a process that is about to halt. */
+public static void remove() {
+OWN.remove();
+}
+
+public static Path write(Path path, byte[] content) {
         try {
             return Files.write(path, content);
         } catch (IOException e) {
