@@ -6,6 +6,6 @@
 
 **Cause.** The time of the last progress was only in the leader's memory.
 
-**Fix.** `NotedStandstills` puts it into the ledger once a run has stood still for a minute. See [patience](one-patience.md).
+**Fix.** `NotedStandstills` puts it into the ledger once a run has stood still for 90 s. See [patience](one-patience.md).
 
 **Test.** `StandstillTest`, which was an expected failure.

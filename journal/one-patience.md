@@ -6,10 +6,10 @@ A passing fault should hold a run until its deadline, or else for an hour after 
 |---|---|
 | Log every progress, or log it once a minute | Rejected. Calm runs would add entries to the log. |
 | Seed each of the five parts from the ledger | Rejected. A run that no part has begun, as while the warehouse is away, would still have no limit. |
-| One watch over all open runs, which logs only that a run has stood still for a minute, and that it moves again | Chosen. |
+| One watch over all open runs, which logs only that a run has stood still for 90 s, and that it moves again | Chosen. |
 
-The watch acts a minute after the hour, so that a part which knows the cause can name it first. It also gives each new leader a minute for its workers to arrive.
-Leaders that each last under a minute never note anything. A task that a new leader starts counts as progress, even if the store then throttles it.
+The watch acts two minutes after the hour, so that a part which knows the cause can name it first. It also gives each new leader that long for its workers to arrive.
+Leaders that each last under 90 s never note anything.
 
 ## What is left
 

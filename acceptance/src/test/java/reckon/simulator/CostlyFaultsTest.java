@@ -2,12 +2,15 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.known.ExpectedToFail;
+import reckon.ledger.Command;
 import reckon.plan.Edge.Mode;
+import reckon.plan.ReckonException;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Purpose;
 import reckon.protocol.Topology;
@@ -81,5 +84,47 @@ class CostlyFaultsTest {
         ExpectedToFail.because(
                 "it waits for a pinned copy",
                 () -> assertThat(night.run.failures).isEmpty());
+    }
+
+    @Test
+    void aLeaderThatIsLostWhileAChoiceIsDrawnAgainCostsNoOtherWork() {
+        Scenario night = new LostChoiceTest().night();
+        night.simulation.consensus.beforeCommit = night.simulation.consensus.beforeCommit.andThen(command -> {
+            if (command instanceof Command.Restart restart && restart.execution() == 0) {
+                night.at(0.002, s -> s.faults.kill(s.leader(), 1));
+            }
+        });
+
+        double extraWork =
+                night.run().extraWorkOver(new LostChoiceTest().night().run());
+
+        assertThat(night.run.failures).isEmpty();
+        ExpectedToFail.because(
+                "the run starts from its input", () -> assertThat(extraWork).isLessThan(0.1));
+    }
+
+    @Test
+    void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlots() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 0.5);
+        var other = new PlanBuilder();
+        other.stage(1, 500);
+        Scenario night = new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1)
+                .at(2_000, s -> s.simulation.submit(other.build(), false));
+        List<String> runs = new ArrayList<>();
+        night.simulation.taskFailure = job -> {
+            runs.add(job.run());
+            return job.run().equals(runs.getFirst())
+                    ? new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown")
+                    : null;
+        };
+        night.simulation.submit(night.plan, true);
+
+        boolean hasEnded = night.simulation.finish(4_500);
+
+        assertThat(night.simulation.finish(4_000)).isTrue();
+        ExpectedToFail.because(
+                "its wait for a slot starts the hour again",
+                () -> assertThat(hasEnded).isTrue());
     }
 }

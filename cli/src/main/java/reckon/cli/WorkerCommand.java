@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.input.store.Scratch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.coordinator.Ports;
+import reckon.input.store.Scratch;
 import reckon.net.Address;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
@@ -108,7 +108,7 @@ final class WorkerCommand implements Callable<Integer> {
                 new SiteService(settings.inputRoots())::handle)) {
             var onSignal = new Thread(() -> {
                 worker.drain();
- Scratch.remove();
+                Scratch.remove();
                 // Java would otherwise exit with the signal's number.
                 Runtime.getRuntime().halt(Main.DONE);
             });

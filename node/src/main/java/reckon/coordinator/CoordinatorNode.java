@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.input.store.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import reckon.coordinator.index.IndexApi;
 import reckon.coordinator.planning.ClusterPlanning;
 import reckon.coordinator.planning.Rehearsal;
 import reckon.gate.GateMessage;
+import reckon.input.store.Scratch;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Witness;
@@ -79,8 +79,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 List.of(Message.class, SiteMessage.class, GateMessage.class),
                 new FromWorkers());
         Path scratch = config.folder().resolve("scratch");
- Folders.deleteIfPossible(scratch);
- Scratch.sweep();
+        Folders.deleteIfPossible(scratch);
+        Scratch.sweep();
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
         Majority majority = new Majority(

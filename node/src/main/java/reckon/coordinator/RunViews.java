@@ -281,7 +281,8 @@ record RunViews(
             case RUNNING ->
                 progress.map(known -> known.view().waitingFor())
                         .or(publisher::obstacle)
-                        .or(() -> scheduler.obstacleOf(run.id())).orElse("the scheduler");
+                        .or(() -> scheduler.obstacleOf(run.id()))
+                        .orElse("the scheduler");
             case COMMITTED -> publisher.obstacle().orElse("the warehouse");
             case PUBLISHED -> run.retention() == Retention.RETIRING ? retirementOf(run) : null;
             case FAILED, VOID, TRIED -> null;

@@ -484,17 +484,17 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     /** Cancels the tasks, and tells nobody of their ends. */
- void fallSilent() {
+    void fallSilent() {
         onCore(_ -> {
             stopped = true;
             core.close();
         });
-        }
+    }
 
-/** Returns whether all tasks have ended. */
- boolean stop() {
- fallSilent();
- measuring.shutdownNow();
+    /** Returns whether all tasks have ended. */
+    boolean stop() {
+        fallSilent();
+        measuring.shutdownNow();
         transport.close();
         List.of(sender, chores, examiner, taskThreads, foldThreads, uploads, smallUploads)
                 .forEach(ExecutorService::shutdown);

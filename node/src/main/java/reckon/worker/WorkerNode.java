@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.input.store.Scratch;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reckon.input.store.InputRoots;
+import reckon.input.store.Scratch;
 import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.net.TrafficWarmUp;
@@ -85,7 +85,7 @@ public final class WorkerNode implements AutoCloseable {
         lockFile = lock(settings.dir());
         scratch = settings.dir().resolve("scratch");
         Folders.delete(scratch);
- Scratch.sweep();
+        Scratch.sweep();
         runner = runners.apply(Files.createDirectories(scratch.resolve("tasks")));
         Path blocks = Files.createDirectories(scratch.resolve("blocks"));
         host = new WorkerHost(settings, messaging, new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
@@ -109,8 +109,8 @@ public final class WorkerNode implements AutoCloseable {
     /** Takes no new task, and returns within 25 s, once other workers have what runs still need. The process must then end. */
     public void drain() {
         host.drain();
- host.fallSilent();
- Folders.deleteIfPossible(scratch);
+        host.fallSilent();
+        Folders.deleteIfPossible(scratch);
     }
 
     /** Waits for an internal error, after which the worker is silent and its process should end. */

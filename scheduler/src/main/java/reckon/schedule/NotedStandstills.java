@@ -9,10 +9,10 @@ import java.util.Map;
  * a term. Only a long wait and its end are noted, so a run that moves adds no entry.
  */
 public final class NotedStandstills {
-    private static final long NOTED_AFTER_MILLIS = 60_000;
+    private static final long NOTED_AFTER_MILLIS = 90_000;
 
-    /** A new leader's workers have arrived by then, and a part that knows why a run waits has ended it in its own words. */
-    private static final long GRACE_MILLIS = 60_000;
+    /** A new leader's workers have made progress by then, and a part that knows why a run waits has ended it in its own words. */
+    private static final long GRACE_MILLIS = 120_000;
 
     /** Neither method may block. Both are called again until the ledger shows their effect. */
     public interface Host {

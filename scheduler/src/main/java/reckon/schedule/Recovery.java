@@ -307,7 +307,9 @@ final class Recovery {
         // Nothing is known of all disks while a worker is away.
         Collection<Member> everyWorker = awaitedDisk().isPresent() ? List.of() : run.members.alive();
         if (run.exclusions.isOutOfDisk(everyWorker)) {
-            run.fail(Kind.DISK_FULL, "The disk of every worker is full, or that of the warehouse; the last was " + diskFullCause);
+            run.fail(
+                    Kind.DISK_FULL,
+                    "The disk of every worker is full, or that of the warehouse; the last was " + diskFullCause);
         }
         for (Member member : run.exclusions.readmit(everyWorker, run.now)) {
             links.forget(member.address);

@@ -20,6 +20,9 @@ import reckon.schedule.policy.StageTimes;
 
 /** Hands each event of a run to the part that deals with it. */
 final class RunDriver {
+    /** By then an attempt at a store that is down has failed, or is known to hang. */
+    private static final long LONGER_THAN_A_TRY_MILLIS = 2L * Report.Hangs.EVERY_MILLIS + 5_000;
+
     /** How long a new leader waits at least for the workers of the roster before it takes their work for lost. */
     private static final long TAKE_OVER_MILLIS = 700;
 
@@ -39,6 +42,7 @@ final class RunDriver {
     private final SpareCopies spareCopies;
     private final LateCopies lateCopies;
     private final Standstill standstill;
+    private long unhinderedMillis;
     private final Order.Begin begin;
     private final long begunMillis;
     /** The workers of the roster whose inventory a new leader still lacks. */
@@ -305,15 +309,30 @@ final class RunDriver {
                 > Math.min(Math.max(leastMillis, arrivingMillis * 3 / 2), LONGEST_TAKE_OVER_MILLIS);
     }
 
-    /** Other runs' tasks may hold the slots for long.  */
+    /**
+     * Computing is progress, but not the first tries under a leader, who cannot know yet that a store is down. So is a long
+     * wait for other runs' slots. A short one may be for their tries at that store.
+     */
     private void failAtStandstill() {
-        if (run.live.stream().anyMatch(this::computes)
-                || run.members.load()
-                        > run.live.stream().filter(Attempt::takesSlot).count()) {
+        if (!waitsForOthersSlots()) {
+            unhinderedMillis = run.now;
+        }
+        long sinceMillis =
+                run.live.stream().anyMatch(this::computes) ? begunMillis : Math.max(begunMillis, unhinderedMillis);
+        if (run.now - sinceMillis > LONGER_THAN_A_TRY_MILLIS) {
             standstill.moved(run.now);
         } else if (standstill.isTooLong(run.now)) {
             recovery.giveUp(Standstill.gaveUp(waitingFor()));
         }
+    }
+
+    private boolean waitsForOthersSlots() {
+        return placement.firstParked() == null
+                && (placement.hasBacklog()
+                        || run.live.stream()
+                                .anyMatch(attempt -> attempt.takesSlot() && attempt.state == AttemptView.State.WAITING))
+                && run.members.load()
+                        > run.live.stream().filter(Attempt::takesSlot).count();
     }
 
     private boolean computes(Attempt attempt) {

@@ -241,8 +241,11 @@ public final class Scheduler {
         Set<Member> needed = new HashSet<>();
         going().forEach(driver -> needed.addAll(driver.stillNeeded(draining)));
         for (Member member : draining) {
- boolean awaitsTakeOver = member.runs.stream().anyMatch(pending::containsKey);
- if (!needed.contains(member) && !awaitsTakeOver && member.inSession && member.dismissedSession != member.session) {
+            boolean awaitsTakeOver = member.runs.stream().anyMatch(pending::containsKey);
+            if (!needed.contains(member)
+                    && !awaitsTakeOver
+                    && member.inSession
+                    && member.dismissedSession != member.session) {
                 member.dismissedSession = member.session;
                 members.send(member, new Order.Dismiss());
             }

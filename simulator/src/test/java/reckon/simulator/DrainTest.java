@@ -1,7 +1,5 @@
 package reckon.simulator;
 
-import reckon.protocol.Report;
-import reckon.protocol.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Edge.Mode;
+import reckon.protocol.Message;
+import reckon.protocol.Report;
 
 /** Workers get notice, and leave once the others have what they held. */
 class DrainTest {

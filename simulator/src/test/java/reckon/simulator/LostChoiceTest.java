@@ -22,7 +22,7 @@ class LostChoiceTest {
     private final Map<Integer, Set<Machine>> holders = new HashMap<>();
     private final int[] draws = new int[CHOICES];
 
-    private Scenario night() {
+    Scenario night() {
         var plan = new PlanBuilder();
         int[] choices = IntStream.range(0, CHOICES).map(_ -> plan.stage(1, 2)).toArray();
         IntStream.of(choices).forEach(choice -> plan.writes(plan.stage(4, 0.5, plan.hash(choice, 4, 1_000_000))));

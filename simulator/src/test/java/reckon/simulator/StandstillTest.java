@@ -3,6 +3,7 @@ package reckon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import reckon.plan.ReckonException;
 
 /** The hour of a run without a deadline counts from its last progress, under whichever leader. */
 class StandstillTest {
@@ -32,5 +33,31 @@ class StandstillTest {
 
         assertThat(night.run.failures).isEmpty();
         assertThat(night.seconds()).isGreaterThan(6_050);
+    }
+
+    @Test
+    void otherRunsDoNotKeepARunAliveThatLacksItsInput() {
+        var stuck = new PlanBuilder();
+        stuck.scan(8, 10, 1, 1);
+        var other = new PlanBuilder();
+        other.stage(1, 200);
+        Scenario night = new Scenario(ClusterModel.of(2, 1, 1).withTasks(1, 0, 0), stuck.build(), 1)
+                .at(5, s -> s.faults.kill(s.worker(0), Faults.FOR_GOOD, true))
+                .at(2_000, s -> s.simulation.submit(other.build(), false))
+                .runFor(4_000);
+
+        assertThat(night.run.failures).singleElement().asString().contains("gave up after an hour");
+    }
+
+    @Test
+    void triesAtADeadStoreAreNoProgressForANewLeaderOrAnotherRun() {
+        var plan = new PlanBuilder();
+        plan.stage(4, 0.5);
+        Scenario night = new Scenario(ClusterModel.of(1, 1, 1), plan.build(), 1)
+                .at(1, s -> s.simulation.submit(s.plan, false))
+                .at(2_000, s -> s.faults.kill(s.leader(), 1));
+        night.simulation.taskFailure = _ -> new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown");
+
+        assertThat(night.runFor(4_000).run.failures).singleElement().asString().contains("gave up after an hour");
     }
 }

@@ -426,17 +426,20 @@ class BucketInputTest extends InputFixture {
     }
 
     @Test
-void aHugeRowGroupIsNotCopiedForASample() throws Exception {
-upload(input.copy("SELECT [repeat(md5(i::VARCHAR), 90)] AS list FROM range(100000) t(i)", "a.parquet", "COMPRESSION uncompressed"));
-try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
-s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
+    void aHugeRowGroupIsNotCopiedForASample() throws Exception {
+        upload(input.copy(
+                "SELECT [repeat(md5(i::VARCHAR), 90)] AS list FROM range(100000) t(i)",
+                "a.parquet",
+                "COMPRESSION uncompressed"));
+        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
+            s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
 
-assertThat(pin(Input.spec("a.parquet")).files().getFirst().bytes()).isGreaterThan(256L << 20);
-assertThat(proxy.requests.get()).isLessThan(20);
-}
-}
+            assertThat(pin(Input.spec("a.parquet")).files().getFirst().bytes()).isGreaterThan(256L << 20);
+            assertThat(proxy.requests.get()).isLessThan(20);
+        }
+    }
 
-private void upload(Path file) throws Exception {
+    private void upload(Path file) throws Exception {
         s3.upload(file, root.resolve(input.root.relativize(file).toString()));
     }
 

@@ -66,6 +66,19 @@ class PausedStoreTest {
         }
     }
 
+    @Test
+    void aRunGetsPastUploadsThatHang() throws IOException {
+        try (FaultyProxy door = door();
+                Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
+            cluster.startWorker("w0", List.of(), through(door));
+            cluster.bill("monday", "INV");
+            lockedReads = "PUT [^? ]*\\.parquet[? ].*";
+
+            assertThat(billDuringThePause(cluster, door, "every name lies in the paused machine's erasure set"))
+                    .isEqualTo(3);
+        }
+    }
+
     /** Returns the first number. */
     private long billDuringThePause(Outpost cluster, FaultyProxy door, String bug) {
         CompletableFuture<Long> night = CompletableFuture.supplyAsync(

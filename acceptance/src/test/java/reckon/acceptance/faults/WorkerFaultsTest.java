@@ -175,7 +175,7 @@ class WorkerFaultsTest extends SharedTrial {
         faults.drain(run.busy());
         var _ = run.published();
         assertThat(run.busy().log).content().contains("Drained");
- assertThat(run.busy().folder.resolve("scratch/blocks")).doesNotExist();
+        assertThat(run.busy().folder.resolve("scratch/blocks")).doesNotExist();
     }
 
     @Test

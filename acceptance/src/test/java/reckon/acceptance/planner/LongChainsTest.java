@@ -159,13 +159,15 @@ class LongChainsTest {
     }
 
     @Test
-void aCubeOfTooManyColumnsIsRefused() {
-String cube = START + "CREATE TABLE o AS SELECT count(*) AS n FROM s0 GROUP BY CUBE (v";
-assertThatCode(() -> engine.plan(cube + repeat(6, ", v + %2$d") + ")", InProcess.OPTIONS)).doesNotThrowAnyException();
-assertThatThrownBy(() -> engine.plan(cube + repeat(12, ", v + %2$d") + ")", InProcess.OPTIONS)).hasMessageContaining("8192 grouping sets");
-}
+    void aCubeOfTooManyColumnsIsRefused() {
+        String cube = START + "CREATE TABLE o AS SELECT count(*) AS n FROM s0 GROUP BY CUBE (v";
+        assertThatCode(() -> engine.plan(cube + repeat(6, ", v + %2$d") + ")", InProcess.OPTIONS))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> engine.plan(cube + repeat(10, ", v +  %2$d") + ")", InProcess.OPTIONS))
+                .hasMessageContaining("2048 grouping sets");
+    }
 
-private static String repeat(int times, String step) {
+    private static String repeat(int times, String step) {
         return IntStream.range(0, times).mapToObj(n -> step.formatted(n, n + 1)).collect(Collectors.joining());
     }
 

@@ -1,6 +1,5 @@
 package reckon.coordinator.catalog;
 
-import reckon.coordinator.Threads;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
 import reckon.coordinator.Majority;
 import reckon.coordinator.Services;
+import reckon.coordinator.Threads;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.planning.StrayCorrections;
 import reckon.iceberg.catalog.Ledger;

@@ -1,6 +1,5 @@
 package reckon.coordinator.checks;
 
-import reckon.coordinator.Threads;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
 import reckon.coordinator.Services;
+import reckon.coordinator.Threads;
 import reckon.coordinator.commit.Publisher;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;

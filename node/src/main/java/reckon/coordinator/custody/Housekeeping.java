@@ -56,7 +56,7 @@ public final class Housekeeping implements AutoCloseable {
             } catch (NotLeaderException e) {
                 LOG.debug("The next leader looks through the warehouse", e);
             } catch (RuntimeException | Error e) {
- LOG.warn("Could not look through the warehouse: {}", e.toString());
+                LOG.warn("Could not look through the warehouse: {}", e.toString());
             }
         };
         var _ = thread.scheduleWithFixedDelay(round, PAUSE.toMillis(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);

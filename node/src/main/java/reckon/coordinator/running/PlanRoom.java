@@ -19,7 +19,11 @@ final class PlanRoom {
     boolean admits(String runId, Priority priority, int packedBytes) {
         return packedBytes <= SMALL_PLAN_BYTES
                 || byRun.containsKey(runId)
-                || byRun.values().stream().filter(held -> !priority.isAbove(held.priority())).mapToLong(Held::files).sum() < MOST_FILES;
+                || byRun.values().stream()
+                                .filter(held -> !priority.isAbove(held.priority()))
+                                .mapToLong(Held::files)
+                                .sum()
+                        < MOST_FILES;
     }
 
     void take(String runId, Priority priority, long files) {

@@ -65,7 +65,7 @@ public final class SchedulerHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
 
     private static final String ROOM = "earlier runs of many files to end";
- private static final int RECORDS_KEPT = 20;
+    private static final int RECORDS_KEPT = 20;
     private static final int MOST_QUESTIONS = 2048;
 
     /** A running run, as of one moment. */
@@ -94,8 +94,8 @@ public final class SchedulerHost implements AutoCloseable {
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
     private final DecodedPlans plans = new DecodedPlans();
     private final PlanRoom room = new PlanRoom();
- private final Set<String> withoutRoom = new HashSet<>();
- private final Measuring measuring;
+    private final Set<String> withoutRoom = new HashSet<>();
+    private final Measuring measuring;
     private final NotedStandstills standstills = new NotedStandstills(new HostEffects());
     private Scheduler scheduler;
 
@@ -193,11 +193,11 @@ public final class SchedulerHost implements AutoCloseable {
     }
 
     /** What a run waits for that has its turn, and has not begun. */
-public Optional<String> obstacleOf(String runId) {
-return ask(() -> Optional.of(ROOM).filter(_ -> withoutRoom.contains(runId)));
-}
+    public Optional<String> obstacleOf(String runId) {
+        return ask(() -> Optional.of(ROOM).filter(_ -> withoutRoom.contains(runId)));
+    }
 
-/** Of a running run, or of one of the last that ended under this leader. */
+    /** Of a running run, or of one of the last that ended under this leader. */
     public Optional<RunRecord> record(String runId) {
         return ask(() -> recordNow(runId).or(() -> Optional.ofNullable(ended.get(runId))));
     }
@@ -245,7 +245,7 @@ return ask(() -> Optional.of(ROOM).filter(_ -> withoutRoom.contains(runId)));
         }
         scheduler.end(runId, now());
         active.remove(runId);
- room.release(runId);
+        room.release(runId);
         decisions.forget(runId);
         revising.remove(runId);
     }
@@ -256,7 +256,7 @@ return ask(() -> Optional.of(ROOM).filter(_ -> withoutRoom.contains(runId)));
                         .toList());
         List<String> ids = open.stream().map(Run::id).toList();
         failing.retainAll(ids);
- withoutRoom.clear();
+        withoutRoom.clear();
         for (String runId : List.copyOf(active.keySet())) {
             // One that is queued has lost its turn to a higher run.
             if (open.stream().noneMatch(run -> run.id().equals(runId) && run.state() != Run.State.QUEUED)) {
@@ -321,10 +321,10 @@ return ask(() -> Optional.of(ROOM).filter(_ -> withoutRoom.contains(runId)));
             return;
         }
         if (!room.admits(run.id(), run.priorityForSlots(), execution.plan().length)) {
-withoutRoom.add(run.id());
-return;
-}
-ActiveRun started;
+            withoutRoom.add(run.id());
+            return;
+        }
+        ActiveRun started;
         try {
             started = new ActiveRun(run, execution, plans.of(execution.plan()), services.warehouseAddress());
         } catch (RuntimeException e) {
@@ -334,7 +334,12 @@ ActiveRun started;
             return;
         }
         active.put(run.id(), started);
-room.take(run.id(), run.priorityForSlots(), started.plan().stages().sources().stream().mapToLong(source -> source.files().size()).sum());
+        room.take(
+                run.id(),
+                run.priorityForSlots(),
+                started.plan().stages().sources().stream()
+                        .mapToLong(source -> source.files().size())
+                        .sum());
         revising.remove(run.id());
         if (run.state().isUndecided() && started.plan().revisable().mayChange()) {
             revising.put(run.id(), new Revising(run.id(), started.plan()));

@@ -1,7 +1,5 @@
 package reckon.sql.lower;
 
-import reckon.sql.script.Limits;
-import reckon.sql.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,10 +12,12 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.sql.Nodes;
+import reckon.sql.Refusal;
 import reckon.sql.Types;
 import reckon.sql.bind.Context;
 import reckon.sql.bind.Restrictions;
 import reckon.sql.bind.Steps;
+import reckon.sql.script.Limits;
 import tools.jackson.databind.JsonNode;
 
 /** Reads GROUP BY. Grouping sets become a union of one aggregate for each set, over a shared input. */
@@ -47,9 +47,11 @@ record AggregateReader(Context context, JsonNode node) {
                 .map(AggregateReader::positions)
                 .toList();
         if (sets.size() > Limits.GROUPING_SETS) {
-throw new Refusal("a GROUP BY has %d grouping sets, and the limit is %d; list those that you need with GROUPING SETS".formatted(sets.size(), Limits.GROUPING_SETS));
-}
-if (sets.size() <= 1) {
+            throw new Refusal(
+                    "a GROUP BY has %d grouping sets, and the limit is %d; list those that you need with GROUPING SETS"
+                            .formatted(sets.size(), Limits.GROUPING_SETS));
+        }
+        if (sets.size() <= 1) {
             return groupBy(sets.isEmpty() ? all : sets.getFirst(), input);
         }
         if (Nodes.all(node.path("groups")).stream().anyMatch(AggregateReader::cannotRepeat)

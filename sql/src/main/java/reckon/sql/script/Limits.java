@@ -11,8 +11,8 @@ public final class Limits {
     public static final int OPERATOR_DEPTH = 200;
     public static final int CTES = 1_000;
 
-    /** Each is planned as an aggregation of its own. A CUBE of twelve columns has so many. */
-    public static final int GROUPING_SETS = 4_096;
+    /** Each is planned as an aggregation of its own. A CUBE of ten columns has so many. */
+    public static final int GROUPING_SETS = 1_024;
 
     /** DuckDB counts each CTE of a statement as a level of its expressions. */
     public static final int DUCKDB_DEPTH = CTES + EXPRESSION_DEPTH + BRACKET_DEPTH;

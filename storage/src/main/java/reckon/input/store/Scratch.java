@@ -3,19 +3,17 @@ package reckon.input.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.UUID;
 import org.slf4j.LoggerFactory;
 import reckon.plan.ReckonException;
 
 /** This process's private folder for samples, and for copies of objects that DuckDB has to read. */
 public final class Scratch {
-    private static final OwnedFolder OWN = new OwnedFolder(Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(), "reckon-input-");
+    private static final OwnedFolder OWN =
+            new OwnedFolder(Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(), "reckon-input-");
 
-/** Made only when a file needs it. */
-public static final Path FOLDER = OWN.path;
+    /** Made only when a file needs it. */
+    public static final Path FOLDER = OWN.path;
 
-    
     private static long files;
 
     private Scratch() {}
@@ -31,16 +29,16 @@ public static final Path FOLDER = OWN.path;
     }
 
     /** Deletes the folders that killed processes have left. */
-public static void sweep() {
-OWN.sweep();
-}
+    public static void sweep() {
+        OWN.sweep();
+    }
 
-/** For a process that is about to halt. */
-public static void remove() {
-OWN.remove();
-}
+    /** For a process that is about to halt. */
+    public static void remove() {
+        OWN.remove();
+    }
 
-public static Path write(Path path, byte[] content) {
+    public static Path write(Path path, byte[] content) {
         try {
             return Files.write(path, content);
         } catch (IOException e) {

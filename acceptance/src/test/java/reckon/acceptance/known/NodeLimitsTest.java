@@ -1,0 +1,114 @@
+package reckon.acceptance.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.exchange.WorkerCore;
+import reckon.exchange.WorkerEffects;
+import reckon.local.LocalCluster;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.WorkerInfo;
+import reckon.task.MemorySplit;
+
+/** What a node takes on beyond its limits. */
+@Timeout(600)
+class NodeLimitsTest {
+    @TempDir
+    Path folder;
+
+    private RunningCluster cluster() {
+        return new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m");
+    }
+
+    /** This has 4,096 columns. Fourteen more levels take gigabytes. */
+    @Test
+    void aPipelineIsBoundOutsideTheCoordinatorsProcess() throws Exception {
+        try (RunningCluster cluster = cluster()) {
+            String sql = "CREATE TABLE t AS SELECT count(*) AS n FROM " + "(SELECT *, * FROM ".repeat(12) + "range(3)"
+                    + ")".repeat(12);
+            List<ProcessHandle> coordinators = new LocalCluster(cluster.dir())
+                    .coordinators().stream()
+                            .map(node -> ProcessHandle.of(node.lastPid().orElseThrow())
+                                    .orElseThrow())
+                            .toList();
+            var run = CompletableFuture.supplyAsync(() -> cluster.run("wide", sql), Thread::startVirtualThread);
+            List<ProcessHandle> children = new ArrayList<>();
+            while (!run.isDone()) {
+                coordinators.forEach(node -> node.children().forEach(children::add));
+                Thread.sleep(20);
+            }
+
+            assertThat(RunningCluster.table(run.join().expect(0).json(), "t")).containsExactly("3");
+            ExpectedToFail.because(
+                    "nothing limits what DuckDB takes as it binds",
+                    () -> assertThat(children).isNotEmpty());
+        }
+    }
+
+    @Test
+    void theProcessOfAWholeStatementSharesItsWorkersHeapLimit() throws Exception {
+        try (RunningCluster cluster = cluster()) {
+            String sql = """
+                    CREATE TABLE t AS WITH RECURSIVE r(i) AS (SELECT 1::BIGINT UNION ALL SELECT i + 1 FROM r WHERE i < 1e12)
+                    SELECT sum(i) OVER (ORDER BY i) AS s FROM r""";
+            ProcessHandle worker = ProcessHandle.of(new LocalCluster(cluster.dir())
+                            .workers()
+                            .getFirst()
+                            .lastPid()
+                            .orElseThrow())
+                    .orElseThrow();
+            var run = CompletableFuture.supplyAsync(() -> cluster.run("whole", sql), Thread::startVirtualThread);
+            Optional<Long> childsHeap = Optional.empty();
+            while (childsHeap.isEmpty()) {
+                assertThat(run).isNotDone();
+                Thread.sleep(50);
+                childsHeap =
+                        worker.children().flatMap(child -> heapOf(child, "")).findFirst();
+            }
+            long bothHeaps = childsHeap.get() + (heapOf(worker, "m").findFirst().orElseThrow() << 20);
+            cluster.call("cancel", "whole").expect(0);
+            run.join().expect(1);
+
+            ExpectedToFail.because(
+                    "it has a heap of its own",
+                    () -> assertThat(bothHeaps)
+                            .isLessThanOrEqualTo(MemorySplit.of(600 << 20, 1).heapBytes()));
+        }
+    }
+
+    private static Stream<Long> heapOf(ProcessHandle process, String unit) {
+        return process.info().commandLine().stream()
+                .flatMap(line -> Stream.of(line.split(" ", -1)))
+                .filter(word -> word.matches("-Xmx\\d+" + unit))
+                .map(word -> Long.parseLong(word.replaceAll("\\D", "")));
+    }
+
+    @Test
+    void aWorkerFollowsOnlyItsOwnCoordinators() {
+        List<Object> addressed = new ArrayList<>();
+        var effects = (WorkerEffects) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {WorkerEffects.class},
+                (_, _, arguments) -> addressed.add(arguments[0]));
+        var worker = new WorkerCore(new WorkerInfo("w", "m", "m:1", 1, 1, 0, 0, ""), List.of("new:1"), 0, effects);
+        var pace = new Order.Pulse(100, 1_000);
+
+        worker.receive(new Message.Invite("new:1", 1, 1, pace), List.of(), 1);
+        assertThat(addressed).contains("new:1");
+        worker.receive(new Message.Invite("old:1", 9, 1, pace), List.of(), 2);
+
+        ExpectedToFail.because(
+                "it follows the highest term", () -> assertThat(addressed).doesNotContain("old:1"));
+    }
+}
