@@ -23,7 +23,7 @@ another name with it, or has lost all that set the two apart. Demanding equal na
 wanted to store only the turn of the skip, but then whoever ran next would have owned it.
 
 Pipelines that an earlier release let run side by side go on: a kind of run that the pipeline has passed without any command still passes,
-unless one of that kind was adopted. So does a run of 0.9.0 to 0.11.0 that has a name of its own. We had missed that until a real cluster of 0.9.0
+if it has a name of its own, and none of that kind was adopted. So does a run of 0.9.0 to 0.11.0 that has a name of its own. We had missed that until a real cluster of 0.9.0
 was upgraded, and its settlement was refused for another pipeline's last run.
 
 ## What it costs

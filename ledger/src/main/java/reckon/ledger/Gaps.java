@@ -104,7 +104,7 @@ public record Gaps(PublishedRuns published, String index) {
                 other -> isSetApartFrom(other) && !published.indexes().haveMet(index, List.of(other)));
     }
 
-    /** Each has skipped a run of the other, or one did so by a pattern. Up to stored format 6, any skip held both ways. */
+    /** Each has skipped a run of the other, or one did so by a pattern. */
     private boolean isSetApartFrom(String other) {
         List<Amendment.Skipped> ours = skipsBetween(index, other);
         List<Amendment.Skipped> theirs = skipsBetween(other, index);
@@ -112,8 +112,13 @@ public record Gaps(PublishedRuns published, String index) {
             return true;
         }
         List<String> theirPatterns = theirs.isEmpty() ? List.of() : new Gaps(published, other).skippedPatterns();
-        return declaring().stream().anyMatch(run -> matches(run, theirPatterns))
-                || (!declaring().isEmpty() && Lists.join(ours, theirs).stream().anyMatch(skip -> skip.scope() == null));
+        return declaring().stream().anyMatch(run -> matches(run, theirPatterns));
+    }
+
+    /** Up to stored format 6, one skip held both ways. */
+    private boolean hasAnOldSkipWith(String other) {
+        return Lists.join(skipsBetween(index, other), skipsBetween(other, index)).stream()
+                .anyMatch(skip -> skip.scope() == null);
     }
 
     private List<Amendment.Skipped> skipsBetween(String skipping, String skipped) {
@@ -169,6 +174,7 @@ public record Gaps(PublishedRuns published, String index) {
             if (unsettled.isEmpty()) {
                 return unsettled;
             }
+            Map<Look, Boolean> together = new HashMap<>();
             List<String> patterns = gaps.skippedPatterns();
             List<String> neighbours = gaps.neighbours();
             Predicate<Run> isANeighbours = run -> !Collections.disjoint(gaps.indexesOf(run), neighbours);
@@ -178,7 +184,8 @@ public record Gaps(PublishedRuns published, String index) {
                     unsettled,
                     run -> gaps.declaring().isEmpty()
                             ? !isANeighbours.test(run)
-                            : forerunnerBeside(run).isEmpty()
+                            : (forerunnerBeside(run).isEmpty()
+                                            && !together.computeIfAbsent(Look.of(run), this::beginsASeriesTogetherWith))
                                     || !(isANeighbours.test(run)
                                             || matches(run, patterns)
                                             || accustomed.contains(kindOf(run))));
@@ -188,6 +195,17 @@ public record Gaps(PublishedRuns published, String index) {
         private Optional<Run> forerunnerBeside(Run run) {
             return forerunners.computeIfAbsent(
                     Look.of(run), look -> gaps.lastDeclaring(earlier -> own.isNoCloserTo(look, earlier)));
+        }
+
+        /** Pipelines that shared last month's series come no closer by sharing this month's. */
+        private boolean beginsASeriesTogetherWith(Look run) {
+            return gaps.lastDeclaring(own::differsOnlyInSeriesFrom).stream()
+                    .map(Look::of)
+                    .anyMatch(last -> gaps.withoutClaims().reversed().stream()
+                            .map(Look::of)
+                            .anyMatch(then -> then.differsOnlyInSeriesFrom(run)
+                                    && last.sharesASeriesWith(then)
+                                    && (!last.namesASeriesBeyond(then) || own.namesASeriesBeyond(run))));
         }
 
         private boolean wasPassed(Run run) {
@@ -214,28 +232,26 @@ public record Gaps(PublishedRuns published, String index) {
             return new Kind(look.tables(), look.indexes(), look.namesASeriesBeyond(own), look.sharesASeriesWith(own));
         }
 
-        /** Up to stored format 5, a name of its own let a run stand beside the index without any command. */
+        /** A table or series of its own let a run stand beside the index: up to stored format 5 by itself, and then after one skip. */
         private boolean wasApartBeforeNaming(Run run, Look look) {
-            return run.profile().use().buildsClaims() == null
+            boolean isOld = run.profile().use().buildsClaims() == null;
+            return look.hasANameBeyond(own)
                     && (look.indexes().isEmpty()
-                            ? !own.sharesASeriesWith(look)
-                                    && (look.namesASeriesBeyond(own)
-                                            || !own.tables().containsAll(look.tables()))
-                            : !gaps.published.indexes().haveMet(gaps.index, look.indexes()));
+                            ? isOld && !own.sharesASeriesWith(look)
+                            : !gaps.published.indexes().haveMet(gaps.index, look.indexes())
+                                    && (isOld || look.indexes().stream().anyMatch(gaps::hasAnOldSkipWith)));
         }
 
         /**
          * Earlier releases let pipelines run side by side without a skip, and those go on. That is not so for a kind of run
-         * that was ever adopted, or that is the pipeline itself without an index.
+         * that was ever adopted, or that has no name that the pipeline lacks.
          */
         private Set<Kind> kindsPassedUnnamed(List<Run> runs) {
             Set<Kind> kinds = new HashSet<>();
             for (Run run : runs) {
                 Look look = Look.of(run);
-                boolean isItself = look.tables().equals(own.tables())
-                        && !look.namesASeriesBeyond(own)
-                        && own.indexes().containsAll(look.indexes());
-                if (!isItself && gaps.skipsOf(run).isEmpty() && (wasApartBeforeNaming(run, look) || wasPassed(run))) {
+                boolean isItself = !look.hasANameBeyond(own) && own.indexes().containsAll(look.indexes());
+                if (!isItself && gaps.skipsOf(run).isEmpty() && (wasPassed(run) || wasApartBeforeNaming(run, look))) {
                     kinds.add(kindOf(run));
                 }
             }

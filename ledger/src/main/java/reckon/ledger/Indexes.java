@@ -221,10 +221,11 @@ public final class Indexes {
     public List<String> earlierThan(String key, List<String> keys) {
         Run first = runs.lineFrom(key).getLast();
         return keys.stream()
-                .map(other -> runs.find(other).orElseThrow())
-                .filter(other -> PublishedRuns.IN_TURNS.compare(other, first) < 0
-                        && other.admittedAtMillis() <= first.admittedAtMillis())
-                .map(Run::key)
+                .filter(other -> {
+                    Run its = runs.lineFrom(other).getLast();
+                    return PublishedRuns.IN_TURNS.compare(its, first) < 0
+                            && its.admittedAtMillis() <= first.admittedAtMillis();
+                })
                 .toList();
     }
 

@@ -88,6 +88,14 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
                         : new Look(its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
     }
 
+    boolean differsOnlyInSeriesFrom(Look other) {
+        return tables.equals(other.tables) && indexes.equals(other.indexes);
+    }
+
+    boolean hasANameBeyond(Look other) {
+        return namesASeriesBeyond(other) || !other.tables.containsAll(tables);
+    }
+
     boolean namesASeriesBeyond(Look other) {
         return !other.named().containsAll(named());
     }

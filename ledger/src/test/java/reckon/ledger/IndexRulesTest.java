@@ -195,6 +195,7 @@ class IndexRulesTest {
         assertThat(history.standing()).extracting(IndexHistory.Held::run).containsExactly("sunday", "tuesday");
         assertThat(history.replaced().claims()).isEqualTo(IDS.writtenAs(filesOf("fix")));
         assertThat(history.later()).containsExactly("tuesday");
+        assertThat(indexes().earlierThan("tuesday", List.of("tuesday", "fix"))).containsExactly("fix");
         assertThat(indexes().earlierThan("fix", List.of("sunday", "monday", "tuesday", "fix")))
                 .containsExactly("sunday");
     }
@@ -365,6 +366,42 @@ class IndexRulesTest {
             ledger.publish("old-" + series.size(), profile(null, ofFormat5));
         }
         refuse(declares(day("2")), "1 run(s)", "--run old-0");
+    }
+
+    @Test
+    void neighboursBeginEachMonthsSeriesTogether() {
+        List<String> fees = List.of("invoices", "fees");
+        bill("night-1", declares(day("1")));
+        skip("night-1", pipeline(fees, "INV", IDS), "night-*");
+        bill("fees-1", pipeline(fees, "INV", IDS));
+        ledger.publish("night-2", pipeline(List.of("invoices"), "FEB", day("2")));
+        ledger.publish("fees-2", pipeline(fees, "FEB", IDS));
+        ledger.publish("fees-3", pipeline(fees, "MAR", IDS));
+        ledger.publish("night-3", pipeline(List.of("invoices"), "MAR", day("3")));
+    }
+
+    @Test
+    void anOldSkipAtTheRenamingOfAnIndexDoesNotCoverAReturnToIt() {
+        bill("monday", pipeline(List.of("invoices"), "OTHER", day("1")));
+        amend(List.of(new Amendment.Skipped("monday", "ids")));
+        ledger.publish("tuesday", pipeline(List.of("invoices"), "OTHER", IDS));
+        refuse(pipeline(List.of("invoices"), "OTHER", day("2")), "--run tuesday");
+    }
+
+    @Test
+    void aNightThatAnEarlierReleaseOverlookedExcusesNoLaterOne() {
+        RunProfile stripped = new RunProfile(true, List.of("invoices"), List.of(), null, null, IndexUse.NONE);
+        List<String> tables = List.of("invoices", "lines");
+        ledger.publish("monday", stripped);
+        skip("monday", pipeline(tables, "INV", day("2")), null);
+        bill("tuesday", pipeline(tables, "INV", day("2")));
+        // Without the skip, this is the history that such a release left.
+        List<Receipt> receipts = ledger.receipts;
+        ledger = new Scripted("upgraded");
+        ledger.apply(new Command.CatchUp(receipts));
+
+        ledger.publish("wednesday", stripped);
+        refuse(pipeline(tables, "INV", day("3")), "1 run(s)", "--run wednesday");
     }
 
     @Test

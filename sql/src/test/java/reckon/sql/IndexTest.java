@@ -167,6 +167,10 @@ class IndexTest {
             SELECT concat(a, now()) AS k FROM billed                             | the instant of the run
             SELECT a + epoch_us(t) AS k FROM (SELECT a, localtimestamp AS t FROM billed) | the instant of the run
             SELECT a + row_number() OVER (ORDER BY random()) AS k FROM billed   | a random order
+            SELECT first(a ORDER BY random()) AS k FROM billed                  | a random order
+            `SELECT a || now() AS k FROM billed`                                | the instant of the run
+            SELECT coalesce(to_timestamp(a), now()) AS k FROM billed            | the instant of the run
+            SELECT format('{}-{}', a, now()) AS k FROM billed                   | the instant of the run
             SELECT uuid() AS k                                                  | next_number, random or uuid
             SELECT max(CAST(random() * 9 AS INTEGER)) AS k FROM billed          | next_number, random or uuid
             SELECT concat('N', next_number('S', row_number() OVER (ORDER BY a))) AS k FROM billed UNION SELECT 'x' | next_number, random
@@ -191,7 +195,7 @@ class IndexTest {
         return Binder.bind(
                 "night.sql",
                 sql,
-                new BindSettings(Map.of("day", "2027-1-4"), Instant.EPOCH, zone),
+                new BindSettings(Map.of("day", "2027-1-4"), Instant.ofEpochMilli(1_234), zone),
                 BinderTest::oneColumn);
     }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.Wait;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.ReckonException;
 
 /** What {@code index adopt} and {@code index forget} mean for the runs around them. */
@@ -188,8 +189,7 @@ class IndexUpkeepTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "id::HUGEINT",
-                "id::UHUGEINT",
+                "(id + 1000000000000000000)::HUGEINT",
                 "make_timestamp(id * 1000000)::TIMESTAMP_S",
                 "make_timestamp(id * 1000)::TIMESTAMP_MS"
             })
@@ -342,6 +342,38 @@ class IndexUpkeepTest {
         office.adoptRuns(indexed, "first", "--from=SELECT depot, id + 0 FROM $own_billed")
                 .expect(0);
         office.assertClaimed(indexed);
+    }
+
+    @Test
+    void anUnsignedHugeKeyIsAdoptedOnlyWithACast() {
+        String sql = "CREATE TABLE $own_billed AS SELECT (id + 1000000000000000000)::UHUGEINT AS id FROM 'in.parquet';";
+        office.publish("first", sql);
+        office.adoptRuns(sql + INDEX, "first").expect(0);
+        String refusal = office.refusal("second", sql + INDEX);
+        ExpectedToFail.because(
+                "the index has the published type", () -> assertThat(refusal).contains("already claimed"));
+
+        office.adoptRuns(sql + INDEX, "first", "--from=SELECT id::UHUGEINT FROM $own_billed")
+                .expect(0);
+        office.assertClaimed(sql + INDEX);
+        office.write("in.parquet", "FROM range(3, 5) t(id)");
+        office.publish("next", sql + INDEX);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ORDER BY hash(id, now()) LIMIT 1",
+                "ANTI JOIN read_parquet('published/$own-*/$own_billed/*.parquet', columns = {id: 'BIGINT'}) USING (id)"
+            })
+    void itsVeryRequestProvesNoKeysThatDependOnTheClockOrOnARunThatIsGone(String pick) throws IOException {
+        String sql = IDS.replace(";", " " + pick + ";") + INDEX;
+        office.publish("first", sql);
+        office.write("in.parquet", "FROM range(3, 9) t(id)");
+        office.publish("second", sql);
+        List.of("first", "second").forEach(office::retire);
+        office.forgetAll();
+        assertThat(office.adopt(sql, "--run=$own-second").expect(2).err()).contains("--unverified");
     }
 
     @Test

@@ -139,6 +139,9 @@ class ReplacingTest {
 
         deliver(MONDAY);
         office.publish("31-jan-b", BY_IDS, "replaces", office.key("fix-1-feb"));
+        String listed =
+                "CREATE TABLE t AS FROM read_parquet(['published/$own-*-feb/invoices/*.parquet', 'published/$own-fix-1-feb/invoices/*.parquet'])";
+        assertThat(office.refusal("listed", listed)).contains("List '" + office.key("31-jan-b") + "'");
         for (String month : List.of("jan", "feb")) {
             assertThat(RunningCluster.table(office.publish(month + "-total", month(month)), "total"))
                     .containsExactly("20");

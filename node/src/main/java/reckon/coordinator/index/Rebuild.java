@@ -35,9 +35,11 @@ import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.sql.Sql;
+import reckon.sql.dialect.Clock;
 import reckon.sql.index.AdoptionSql;
 import reckon.sql.index.Declarations;
 import reckon.sql.index.KeyOrigins;
+import reckon.sql.script.Fragment;
 import reckon.sql.script.Wording;
 
 /**
@@ -53,8 +55,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         PastView past = PastView.of(run, builder);
         Pipeline pipeline = builder.bind(request, admitted, past::shownBy);
         // A restore loses a night's tables and records with its claims. Its very request needs none of them as proof.
-        new Rebuild(builder, request, unverified || isItsVeryRequest(run, pipeline.sources()), warnings)
-                .adopt(run, names, pipeline, past);
+        boolean isProved = isItsVeryRequest(run, pipeline.sources()) && dependsOnlyOnItsRequest(pipeline, past);
+        new Rebuild(builder, request, unverified || isProved, warnings).adopt(run, names, pipeline, past);
     }
 
     private void adopt(Run run, List<String> names, Pipeline pipeline, PastView past) {
@@ -99,7 +101,9 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 compared.add(table);
             }
         }
-        if (compared.isEmpty() && !run.profile().use().declared().contains(index.name())) {
+        if (compared.isEmpty()
+                && !(run.profile().use().declared().contains(index.name())
+                        && dependsOnlyOnItsRequest(pipeline, past))) {
             goOnWithout("Run '%s' has no table left that this pipeline's can be compared with.".formatted(run.key()));
         }
         var target = new ClaimBuilder.Target(index);
@@ -209,6 +213,13 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                         .filter(source -> !source.spec().published())
                         .allMatch(source -> PinnedCopies.largeAndWrittenAfter(source, run.admittedAtMillis())
                                 .isEmpty());
+    }
+
+    /** Not so if its keys come from a run that is gone, or if it reads the clock, of which the ledger keeps only milliseconds. */
+    private boolean dependsOnlyOnItsRequest(Pipeline pipeline, PastView past) {
+        return !Clock.isMentioned(Fragment.of(request.sql()))
+                && Declarations.of(request.file(), request.sql()).indexedTables().values().stream()
+                        .noneMatch(past.changedStepsOf(pipeline)::contains);
     }
 
     private void requireItsInput(Run run, List<Source> sources) {

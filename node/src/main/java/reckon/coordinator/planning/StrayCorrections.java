@@ -23,6 +23,7 @@ public record StrayCorrections(PublishedRuns runs) {
      */
     public void requireNoneUnder(List<PublishedPath> reader, @Nullable String replaces) {
         for (Run run : runs.corrections()) {
+            requireListedKeyStands(run, reader);
             Optional<PublishedPath> path =
                     pathAstray(run.key(), run.profile(), reader).filter(found -> runs.shows(run, found, replaces));
             if (path.isPresent()) {
@@ -33,6 +34,21 @@ public record StrayCorrections(PublishedRuns runs) {
                         night without --replaces.""".formatted(
                         run.key(), runs.firstKeyOf(run.key(), run.profile().replaces()), path.get()));
             }
+        }
+    }
+
+    /** An exact key beside a wildcard would go on counting a correction that has been replaced in turn. */
+    private void requireListedKeyStands(Run run, List<PublishedPath> reader) {
+        String key = run.key();
+        String first = runs.firstKeyOf(key, run.profile().replaces());
+        if (!runs.stands(run)
+                && reader.stream().anyMatch(path -> path.names(key))
+                && reader.stream()
+                        .anyMatch(path -> !path.names(key) && path.matchesKey(key) && !path.matchesKey(first))) {
+            throw new ReckonException(
+                    USAGE,
+                    "A reader lists '%s' beside its wildcard, but that run is replaced. List '%s' in its place."
+                            .formatted(key, runs.standingFor(run).key()));
         }
     }
 

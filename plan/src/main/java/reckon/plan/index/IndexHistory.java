@@ -78,7 +78,7 @@ public record IndexHistory(
 
     private static boolean isHuge(Type type) {
         return switch (type.kind()) {
-            case UBIGINT, HUGEINT, UHUGEINT, DECIMAL -> true;
+            case UBIGINT, HUGEINT, DECIMAL -> true;
             default -> false;
         };
     }

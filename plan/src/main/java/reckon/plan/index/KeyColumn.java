@@ -24,9 +24,10 @@ public record KeyColumn(String name, Type type) {
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 
+    /** No type holds both a UHUGEINT and a signed integer, so they would be compared as DOUBLEs. */
     KeyColumn widest() {
         return switch (type.kind()) {
-            case TINYINT, SMALLINT, INTEGER, BIGINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT, UHUGEINT ->
+            case TINYINT, SMALLINT, INTEGER, BIGINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT ->
                 new KeyColumn(name, Type.HUGEINT);
             case DECIMAL -> type.equals(PUBLISHED_HUGEINT) ? new KeyColumn(name, Type.HUGEINT) : this;
             case TIMESTAMP_S, TIMESTAMP_MS -> new KeyColumn(name, Type.of(Type.Kind.TIMESTAMP));

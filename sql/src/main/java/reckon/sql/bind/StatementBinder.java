@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
@@ -145,10 +146,13 @@ final class StatementBinder {
                 IndexStatement.columnsOf(definition, table.slots()),
                 key -> read.origins().get(read.columns().indexOf(key)));
         KeyOrigins origins = new KeyOrigins(steps.all());
+        // DuckDB evaluates some operands as it binds them, so the clock can arrive as a literal.
+        Expr now = context.clock().as(Type.Kind.TIMESTAMPTZ);
+        Constants constants = context.constants();
         origins.refuseDrawn(
                 keys,
-                context.clock().as(Type.Kind.TIMESTAMPTZ),
-                context.constants().folded());
+                List.of(now, constants.fold(now), constants.fold(context.clock().as(Type.Kind.TIMESTAMP))),
+                constants.folded());
         UniqueIndex index = new UniqueIndex(
                 definition.key(),
                 statement.columns(),

@@ -22,6 +22,16 @@ final class Derived {
             "+",
             "-",
             "concat",
+            "coalesce",
+            "ifnull",
+            "nullif",
+            "greatest",
+            "least",
+            "format",
+            "printf",
+            "replace",
+            "lower",
+            "upper",
             "concat_ws",
             "timezone",
             "epoch",
@@ -60,8 +70,8 @@ final class Derived {
     }
 
     /** @param folded what each constant formula has become, with operands first */
-    static Set<Column> fromInstant(List<Step> steps, Expr instant, Map<Expr, Expr> folded) {
-        Set<Expr> forms = new HashSet<>(Set.of(instant));
+    static Set<Column> fromInstant(List<Step> steps, List<Expr> instant, Map<Expr, Expr> folded) {
+        Set<Expr> forms = new HashSet<>(instant);
         folded.forEach((formula, value) -> {
             if (keeps(formula, forms, Set.of())) {
                 forms.add(value);
@@ -75,7 +85,8 @@ final class Derived {
     }
 
     private static boolean keeps(Expr value, Set<Expr> instant, Set<Column> known) {
-        boolean passesOn = (value instanceof Expr.Cast cast && cast.to().kind() != Type.Kind.DATE)
+        boolean passesOn = value instanceof Expr.Case
+                || (value instanceof Expr.Cast cast && cast.to().kind() != Type.Kind.DATE)
                 || (value instanceof Expr.Call call && KEEPING_INSTANTS.contains(call.function()));
         return instant.contains(value)
                 || (value instanceof Expr.Ref(Column column) && known.contains(column))
@@ -94,11 +105,14 @@ final class Derived {
             case Rel.Unnest unnest -> follow(unnest.lists());
             case Rel.Union union ->
                 union.branches().forEach(branch -> follow(Assignment.pairs(union.columns(), branch.columns())));
-            case Rel.Aggregate aggregate -> aggregate.calls().forEach(call -> follow(call.arguments(), call.result()));
+            case Rel.Aggregate aggregate ->
+                aggregate
+                        .calls()
+                        .forEach(call -> follow(
+                                Lists.join(call.arguments(), asOrder(SortKey.columnsOf(call.orderBy()))),
+                                call.result()));
             case Rel.Window window -> {
-                List<Expr> order = from != From.CHANCE
-                        ? List.of()
-                        : Lists.map(Lists.join(window.keys(), SortKey.columnsOf(window.orderBy())), Column::ref);
+                List<Expr> order = asOrder(Lists.join(window.keys(), SortKey.columnsOf(window.orderBy())));
                 window.calls().forEach(call -> follow(Lists.join(call.call().arguments(), order), call.result()));
             }
             case Rel.Values values ->
@@ -120,6 +134,10 @@ final class Derived {
             case Rel.Scan _, Rel.Filter _, Rel.Join _, Rel.Dedup _, Rel.Limit _ -> {}
             case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
+    }
+
+    private List<Expr> asOrder(List<Column> order) {
+        return from == From.CHANCE ? Lists.map(order, Column::ref) : List.of();
     }
 
     private void follow(List<Assignment> assignments) {

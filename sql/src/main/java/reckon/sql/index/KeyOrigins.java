@@ -54,8 +54,8 @@ public final class KeyOrigins {
         return byTable;
     }
 
-    /** @param now the value of {@code now()} */
-    public void refuseDrawn(List<Column> keys, Expr now, Map<Expr, Expr> folded) {
+    /** @param now the forms of {@code now()} */
+    public void refuseDrawn(List<Column> keys, List<Expr> now, Map<Expr, Expr> folded) {
         refuse(keys, drawn, "next_number, random or uuid");
         refuse(keys, Derived.fromChance(steps), "a random order");
         refuse(keys, Derived.fromInstant(steps, now, folded), "the instant of the run");

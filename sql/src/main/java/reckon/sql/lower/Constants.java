@@ -104,7 +104,7 @@ public final class Constants {
     }
 
     /** The expression's value, if it reads no column. One that raises is left to raise if a row reaches it. */
-    Expr fold(Expr expr) {
+    public Expr fold(Expr expr) {
         if (expr instanceof Expr.Literal || !expr.type().children().isEmpty() || !isConstant(expr)) {
             return expr;
         }
