@@ -12,6 +12,8 @@ leader had the run: no log can hold its commit, and no later leader would propos
 
 **Weighed.** The leader's own list of records needs no new format, but a new leader without its warehouse would take every old failure back. The ledger's notes of requests are limited to 1,024.
 
+**Second find.** A tester (a model) submitted the key again. That refusal took the withheld failure's place, and was told. A key's latest failure now waits for the records of its earlier ones.
+
 **Cost.** Ledger format 7, and one more entry for each failed run. A run that fails while the warehouse takes no writes ends with exit code 3 and not 1.
 
 **Test.** `FormerLeadersLogTest.aFailureThatTheWarehouseLacks...`, `CustodyTest.withoutItsRecordAFailure...`.

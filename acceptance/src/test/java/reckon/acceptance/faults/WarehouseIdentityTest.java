@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
 import reckon.gate.GateMessage;
@@ -214,6 +215,22 @@ class WarehouseIdentityTest {
             fresh.coordinator.start();
             fresh.client().post("/v1/coordinators/catch-up", Map.of());
             assertThat(fresh.bill("tuesday", "INV")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void norDoThoseWithNewCredentialsBesideAWarehouseThatWasMovedAway() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost lost = Outpost.on(folder.resolve("lost"), warehouse)) {
+            lost.bill("monday", "INV");
+        }
+        Files.move(warehouse, folder.resolve("away"));
+
+        try (Outpost fresh = Outpost.on(folder.resolve("fresh"), warehouse)) {
+            long first = fresh.bill("tuesday", "INV");
+            ExpectedToFail.because(
+                    "nothing tells this from a first installation",
+                    () -> assertThat(first).isNotEqualTo(1));
         }
     }
 

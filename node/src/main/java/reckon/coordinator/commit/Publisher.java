@@ -157,9 +157,16 @@ public final class Publisher implements AutoCloseable {
                 && majority.readFresh(LedgerView::unconfirmedFailures).contains(run.id());
     }
 
+    /** A later failure tells that its key's earlier run has failed too. */
     private boolean isUnconfirmed(Run run) {
-        return run.needsRecordOfFailure()
-                && majority.read(LedgerView::unconfirmedFailures).contains(run.id());
+        return run.state() == Run.State.FAILED
+                && majority.read(view -> view.unconfirmedFailures().stream()
+                        .flatMap(id -> view.runEver(id).stream())
+                        .anyMatch(owed -> owed.id().equals(run.id())
+                                || (owed.key().equals(run.key())
+                                        && view.run(run.key())
+                                                .filter(latest -> latest.id().equals(run.id()))
+                                                .isPresent())));
     }
 
     /** Likewise. */

@@ -20,6 +20,7 @@ import reckon.coordinator.Keeper;
 import reckon.coordinator.commit.Publisher;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
+import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Retention;
@@ -238,6 +239,10 @@ class CustodyTest {
             assertThat(keeper.majority.readFresh(LedgerView::unconfirmedFailures))
                     .containsExactly(
                             keeper.run("inherited").id(), keeper.run("timeless").id());
+
+            keeper.majority.require(new Command.Refuse(new Refusal("timeless", 3, "Too late"), "ticket", false));
+            assertThatThrownBy(() -> keeper.publisher.requireRecordOf(keeper.run("timeless")))
+                    .hasMessageContaining("final only once");
             keeper.publisher.close();
         }
     }
