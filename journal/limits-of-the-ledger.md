@@ -6,7 +6,7 @@ Each of these has a row among the known issues and a test that is expected to fa
 
 Take a cluster that billed Monday, and one that billed Monday and Tuesday and was then restored to Monday. Every byte that Reckon can read is equal. The first must
 go on at 3 and the second at 5, so no program is right for both. A restore that has copied Monday whole and is still at work is the same state. If it copies
-in another order, the [hole in the logbook](bug-hole-in-the-logbook.md) now shows it.
+in another order, the [hole in the logbook](bug-hole-in-the-logbook.md) mostly shows it.
 
 Only a witness outside can help, which is `--last-seen`. Having the client keep that number in the user's folder was weighed. A nightly job in a fresh
 container has no such folder, so the guard would be absent just where it seemed to be on. `LostWarehouseTest.noNumberRepeats...` shows the limit.
