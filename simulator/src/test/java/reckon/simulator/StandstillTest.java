@@ -10,7 +10,7 @@ class StandstillTest {
     private static Scenario night() {
         var plan = new PlanBuilder();
         plan.stage(1, 100);
-        return new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1);
+        return new Scenario(ClusterModel.of(1, 1, 1), plan.build(), 1);
     }
 
     @Test

@@ -133,4 +133,33 @@ class HeavyRunsTest {
             }
         }
     }
+
+    @Test
+    void aRowWithAListIsFoundInASubqueryInLinearTime() throws IOException {
+        try (RunningCluster cluster = oneSlot("1g")) {
+            String side = "SELECT CASE WHEN i %% 5 > 0 THEN i * %1$d END AS a, [i * %1$d] AS b FROM range(%2$d) t(i)";
+            cluster.writeInput("a.parquet", side.formatted(1, 2_000_000));
+            cluster.writeInput("b.parquet", side.formatted(3, 200_000));
+            String sql = """
+                    CREATE TABLE t AS SELECT m, count(*) AS n
+                    FROM (SELECT (a, %1$s) IN (SELECT a, %1$s FROM 'b.parquet') AS m FROM 'a.parquet') GROUP BY m""";
+            JsonNode flat = cluster.run("flat", sql.formatted("b[1]")).expect(0).json();
+            ProcessHandle worker = ProcessHandle.of(new LocalCluster(cluster.dir())
+                            .workers()
+                            .getFirst()
+                            .lastPid()
+                            .orElseThrow())
+                    .orElseThrow();
+            Duration before = worker.info().totalCpuDuration().orElseThrow();
+
+            JsonNode nested = cluster.run("nested", sql.formatted("b"), "--deadline", "4m")
+                    .expect(0)
+                    .json();
+
+            assertThat(worker.info().totalCpuDuration().orElseThrow().minus(before))
+                    .isLessThan(Duration.ofSeconds(45));
+            assertThat(RunningCluster.table(nested, "t"))
+                    .containsExactlyInAnyOrderElementsOf(RunningCluster.table(flat, "t"));
+        }
+    }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +41,9 @@ class PassingFaultsTest {
                     "CREATE TABLE t AS FROM '*.parquet'",
                     "--input-on-workers",
                     "--expect-files",
-                    2);
+                    2,
+                    "--deadline",
+                    "5m");
             cluster.writeInput("later/b.parquet", "SELECT 2 AS id");
             Files.move(
                     cluster.input().resolve("later/b.parquet"), cluster.input().resolve("b.parquet"));
@@ -55,14 +58,14 @@ class PassingFaultsTest {
             cluster.run("first", ONE_ROW).expect(0);
             Files.move(cluster.warehouse(), folder.resolve("away"));
 
-            var night = held(cluster, "warehouse", "CREATE TABLE t AS SELECT 2 AS id", "--deadline", "9m");
+            var night = held(cluster, "warehouse", "CREATE TABLE t AS SELECT 2 AS id", "--deadline", "3m");
             Files.move(folder.resolve("away"), cluster.warehouse());
 
             night.join().expect(0);
         }
     }
 
-    /** Returns once the submission is seen to wait for that. */
+    /** Returns once the submission is seen to wait for that, and has done so for longer than any single check lasts. */
     private static CompletableFuture<Reckon.Result> held(
             RunningCluster cluster, String cause, String sql, Object... options) throws Exception {
         var night = CompletableFuture.supplyAsync(() -> cluster.run("night", sql, options), Thread::startVirtualThread);
@@ -73,6 +76,7 @@ class PassingFaultsTest {
             assertThat(night).isNotDone();
             Thread.sleep(100);
         }
+        assertThat(night).failsWithin(Duration.ofSeconds(30)).withThrowableOfType(TimeoutException.class);
         return night;
     }
 }

@@ -1,0 +1,20 @@
+# Checks of crashes, hangs and long queues
+
+All ran on four cores.
+
+| Check | On 0.12.0 | After the fixes |
+|---|---|---|
+| The 18 scripts of known bugs | 15 held. The plans of waiting runs, the file on a late machine and the row with a list were broken. | Only the first of those three was repeated, and held. The second is open. |
+| The 51 scripts of earlier bugs | Not run | Twenty ran: 14 held, none was broken, and six could not set their scene. |
+| 256 open runs of six kinds on three workers of 400 MiB, under kills and pauses | With 16 faults all runs were right, but every worker ran out of heap. | With 12 faults all 256 were right, and no node died. At most 239 were open at first. |
+
+The second column was taken on an overloaded machine, before the last change to what counts as progress. One of the six scripts needs 17 cores. The other five were not
+repeated: two clusters were not ready in time, one wait ran out, and the controls of the flapping link and of the leader's memory under a filter failed.
+
+| Lead | Result |
+|---|---|
+| `DISTINCT` over 50,000 values of 20 KB | It is published on a worker of 600 MiB, as is `count(DISTINCT)`. |
+| A planned window ends its worker | Six windows of 24 calls over up to 2.8 million rows ended none. Four were cancelled after 45 s. |
+| A ledger behind its warehouse answers 422 | By the code it answers 503 now. It was not tried. |
+| The limit of 1,024 grouping sets | Such a cube is admitted with a leader of 0.9 GB, and one of 32,768 sets is refused. |
+| The limit of 500,000 files in begun runs | Only its rule was tested on both sides of the limit. |
