@@ -98,7 +98,12 @@ class HeavyRunsTest {
         String sql = """
                 CREATE TABLE bills AS SELECT next_number('%s' || customer, row_number() OVER (PARTITION BY customer ORDER BY customer)) AS n
                 FROM range(%d, %d) t(customer)""";
-        return cluster.run(key, sql.formatted(prefix, first, end), "--again");
+        Reckon.Result result;
+        do {
+            // On an overloaded machine the outcome can be unknown, and the manual then asks for a repeat.
+            result = cluster.run(key, sql.formatted(prefix, first, end), "--again");
+        } while (result.exitCode() == 3);
+        return result;
     }
 
     @Test
