@@ -1,5 +1,6 @@
 package reckon.acceptance.lake;
 
+import reckon.client.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 import static reckon.acceptance.lake.ScanCases.spark;
@@ -18,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.client.Client;
 import reckon.plan.Json;
 
 /** Which snapshot of a table a run reads. */
@@ -181,5 +181,14 @@ abstract class PinnedSnapshotCases {
         String sql = "CREATE TABLE t AS SELECT depot FROM iceberg_scan('db/exported')"
                 + " WHERE depot = 'ulm' AND seen > TIMESTAMP '2027-01-03 00:00:00'";
         assertThat(ids("exported", sql)).containsExactly("ulm");
+    }
+
+    /** The command line would take the slash off itself. */
+    @Test
+    void anInputWithAClosingSlashHasItsTable() throws IOException {
+        spark("slash", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1)");
+        String sql = "CREATE TABLE t AS FROM iceberg_scan('db/slash')";
+        LAKE.folder.cluster().client(Duration.ofMinutes(2)).post("/v1/runs", Map.of("key", "slash", "sql", sql, "input", LAKE.tables() + "/"));
+        assertThat(ids("slash", sql)).containsExactly("1");
     }
 }
