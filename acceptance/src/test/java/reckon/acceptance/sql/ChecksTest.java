@@ -175,6 +175,7 @@ class ChecksTest {
                 "CREATE MACRO labelled(a, b) AS a || b; CREATE TABLE u AS SELECT coalesce(error, labelled(error('none'), i)) FROM t",
                 "CREATE MACRO rates() AS TABLE SELECT coalesce(error, error('none for ') || i) FROM t; CREATE TABLE u AS FROM rates()",
                 "CREATE TABLE u AS SELECT coalesce(i * CASE WHEN i < 0 THEN error('negative') END, 0) FROM t",
+                "CREATE TABLE u AS SELECT i + coalesce(i * CASE WHEN i < 0 THEN error('negative') END, 0) AS i FROM t",
                 "CREATE TABLE u AS SELECT i * if(i >= 0, NULL, coalesce(NULL, error('negative'))) FROM t",
                 "CREATE TABLE u AS SELECT i * (SELECT error('negative') WHERE i < 0) FROM t",
                 "CREATE TABLE u AS SELECT i * g AS g FROM (SELECT i, CASE WHEN i < 0 THEN error('negative') END AS g FROM t)",
@@ -184,5 +185,14 @@ class ChecksTest {
     void anErrorThatDuckDbDropsIsRefused(String statement) {
         assertThatThrownBy(() -> engine.plan(START + statement, InProcess.OPTIONS))
                 .hasMessageContaining("would be NULL and raise nothing");
+    }
+
+    @Test
+    void anErrorThatDuckDbKeepsIsNotRefused() {
+        engine.check(START + """
+                CREATE TABLE u AS SELECT 1 + count(CASE WHEN i < 0 THEN error('negative') END) AS n,
+                    (SELECT string_agg(if(i < 0, error('negative'), NULL)) FROM t) AS s,
+                    max(i * CASE WHEN i < 0 THEN error('negative') ELSE 1 END) AS m,
+                    min(concat('a', CASE WHEN i < 0 THEN error('negative') END)) AS c FROM t""", InProcess.OPTIONS);
     }
 }

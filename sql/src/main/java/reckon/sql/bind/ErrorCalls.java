@@ -36,24 +36,34 @@ public final class ErrorCalls {
      */
     public static void refuseDropped(JsonNode plan, JsonNode query, MacroCalls macros, boolean failsOnRows) {
         List<JsonNode> judged = failsOnRows && !anyIn(plan) ? conditionsIn(plan) : List.of(plan);
-        Set<String> nulls = judged.stream()
+        List<JsonNode> constants = judged.stream()
                 .flatMap(part -> Nodes.all(part).stream())
+                .filter(node -> node.path("value").has("is_null"))
+                .toList();
+        Set<String> folded = constants.stream().map(Nodes::position).collect(Collectors.toSet());
+        Set<String> nulls = constants.stream()
                 .filter(node -> Nodes.flag(node.path("value"), "is_null"))
                 .map(Nodes::position)
                 .collect(Collectors.toSet());
         for (JsonNode tree : Lists.join(List.of(query), macros.bodiesFor(query))) {
             ErrorFormulas formulas = new ErrorFormulas(tree, macros);
-            for (JsonNode call : Nodes.all(tree)) {
-                if (call.has("function_name")
-                        && call.path("query_location").canConvertToInt()
-                        && nulls.contains(Nodes.position(call))
-                        && formulas.isMadeOfError(call)) {
-                    throw new Refusal("error(...) is an operand in " + Nodes.text(call, "function_name")
-                            + ", which would be NULL and raise nothing; put the whole message inside its brackets,"
-                            + " and give a CASE around it a result that is not NULL, or a cast");
+            for (JsonNode node : Nodes.all(tree)) {
+                if (!node.path("query_location").canConvertToInt() || !folded.contains(Nodes.position(node))) {
+                    continue;
                 }
+                if (node.has("function_name") && nulls.contains(Nodes.position(node)) && formulas.isMadeOfError(node)) {
+                    refuse(node);
+                }
+                // The NULL may have become a part of a larger constant, as in coalesce(NULL, 0).
+                Nodes.all(node).stream().filter(formulas::takesError).findFirst().ifPresent(ErrorCalls::refuse);
             }
         }
+    }
+
+    private static void refuse(JsonNode call) {
+        throw new Refusal("error(...) is an operand in " + Nodes.text(call, "function_name")
+                + ", which would be NULL and raise nothing; put the whole message inside its brackets,"
+                + " and give a CASE around it a result that is not NULL");
     }
 
     private static List<JsonNode> conditionsIn(JsonNode plan) {

@@ -14,6 +14,13 @@ record ErrorFormulas(JsonNode tree, MacroCalls macros) {
         return isMadeOfError(formula, new HashSet<>());
     }
 
+    /** Whether it is the call of a function, and not of a macro or a choice, with such an argument. */
+    boolean takesError(JsonNode call) {
+        return resultsOf(call).isEmpty()
+                && macros.writtenOut(call).isEmpty()
+                && argumentsOf(call).stream().anyMatch(this::isMadeOfError);
+    }
+
     /** @param followed the names of columns that have been looked up, since an alias can occur in its own formula */
     private boolean isMadeOfError(JsonNode formula, Set<String> followed) {
         List<JsonNode> results = Lists.filter(
