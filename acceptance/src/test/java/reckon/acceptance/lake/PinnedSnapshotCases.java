@@ -1,6 +1,5 @@
 package reckon.acceptance.lake;
 
-import reckon.client.Client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 import static reckon.acceptance.lake.ScanCases.spark;
@@ -19,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.client.Client;
 import reckon.plan.Json;
 
 /** Which snapshot of a table a run reads. */
@@ -188,7 +188,10 @@ abstract class PinnedSnapshotCases {
     void anInputWithAClosingSlashHasItsTable() throws IOException {
         spark("slash", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1)");
         String sql = "CREATE TABLE t AS FROM iceberg_scan('db/slash')";
-        LAKE.folder.cluster().client(Duration.ofMinutes(2)).post("/v1/runs", Map.of("key", "slash", "sql", sql, "input", LAKE.tables() + "/"));
+        LAKE.folder
+                .cluster()
+                .client(Duration.ofMinutes(2))
+                .post("/v1/runs", Map.of("key", "slash", "sql", sql, "input", LAKE.tables() + "/"));
         assertThat(ids("slash", sql)).containsExactly("1");
     }
 }

@@ -102,6 +102,7 @@ class AsReleasedTest {
             system.main.date_part(lower('EPOCH'), ts)     | 1.9996
             date_part(list_value('year', 'epoch'), ts)    | {'year': 1970, 'epoch': 1.9996}
             len(string_split(left(ms::VARCHAR, 0), ''))   | 1
+            len(regexp_split_to_table(left(ms::VARCHAR, 0), '')) | 0
             len(('').regexp_split_to_array('', 'i'))      | 1
             substring_grapheme(concat('n', ms), -7, 3)    | n19
             stddev_pop(x / 0) FILTER (x < 0) IS NULL      | true
@@ -156,6 +157,7 @@ class AsReleasedTest {
             SELECT middle(x) FROM v                                  | -0.35
             SELECT twice(x), middle(x::DOUBLE) < 0 FROM v            | -0.70,true
             PIVOT (SELECT x, 1 AS k FROM v) ON k IN (1) USING median(x), quantile_cont(x, 0.3) | -0.35,-3.78
+            SELECT part(if(i = 1, 'day', 'year')) // 2 FROM v WHERE i = 1 | 2
             SELECT m FROM middles()                                  | -0.35
             SELECT DISTINCT middle(x) OVER (), twice(x + 0, 1), middle(x) FILTER (i < 5) OVER w FROM v WHERE i < 2 WINDOW w AS () QUALIFY i = 1 | -0.35,9.24,-0.35
             SELECT joined([1, i], 'a') FROM v WHERE i = 1            | [1, 1]-a
@@ -167,6 +169,7 @@ class AsReleasedTest {
                 CREATE MACRO middle(x) AS median(x);
                 CREATE MACRO twice(x) AS middle(x) * 2, (x, y) AS x + y;
                 CREATE MACRO middles() AS TABLE SELECT median(if(i = 1, 8.24, -8.93)) AS m FROM 't/*.parquet' WHERE i < 2;
+                CREATE MACRO part(p) AS date_part(p, DATE '2027-01-05');
                 CREATE MACRO joined(a, b) AS concat_ws('-', a, b);
                 CREATE TABLE result AS\s""" + query;
         assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected);
@@ -285,7 +288,7 @@ class AsReleasedTest {
             })
     void aVarianceThatIsNotFiniteRaises(String query, @TempDir Path out) {
         String sql = "CREATE VIEW v AS SELECT i, k, if(i = 7, '%s'::DOUBLE, 4) AS x FROM 't/*.parquet';"
-                + " CREATE MACRO spread(x) AS 2 * stddev(x); CREATE TABLE result AS " + query;
+                + " CREATE MACRO spread(x) AS stddev(x) * 2; CREATE TABLE result AS " + query;
         engine.check(sql.formatted("4"), InProcess.OPTIONS);
         assertThatThrownBy(() -> engine.run(sql.formatted("nan"), InProcess.OPTIONS))
                 .hasMessageContaining("a variance is out of range");

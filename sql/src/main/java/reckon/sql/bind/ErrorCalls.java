@@ -55,7 +55,10 @@ public final class ErrorCalls {
                     refuse(node);
                 }
                 // The NULL may have become a part of a larger constant, as in coalesce(NULL, 0).
-                Nodes.all(node).stream().filter(formulas::takesError).findFirst().ifPresent(ErrorCalls::refuse);
+                Nodes.all(node).stream()
+                        .filter(formulas::takesError)
+                        .findFirst()
+                        .ifPresent(ErrorCalls::refuse);
             }
         }
     }

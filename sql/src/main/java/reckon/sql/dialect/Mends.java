@@ -83,8 +83,7 @@ public final class Mends {
         List<JsonNode> nodes = Nodes.all(writtenPlan);
         List<Definition> called = calledBy(statement);
         for (Mend mend : mends) {
-            List<Fragment> texts = Lists.map(Lists.join(List.of(statement), called), Definition::body);
-            Query query = new Query(statement, texts, planner);
+            Query query = new Query(statement, textsOf(statement, called), planner);
             if (mend.mayBeIn(query) && (mend.isAmong(nodes) || mend.hidesIn(query))) {
                 try {
                     called.forEach(macro -> rewrite(macro, mend));
@@ -100,6 +99,18 @@ public final class Mends {
             }
         }
         return HidingMacros.withWrittenNames(statement, writtenPlan);
+    }
+
+    /** A macro's formulas also come by themselves, since a call after its AS would look like an alias. */
+    private static List<Fragment> textsOf(Definition statement, List<Definition> called) {
+        List<Fragment> texts = new ArrayList<>(Lists.map(Lists.join(List.of(statement), called), Definition::body));
+        for (Definition macro : called) {
+            var _ = WrittenCasts.editedMacro(macro.body().text(), formula -> {
+                texts.add(Fragment.of(formula));
+                return formula;
+            });
+        }
+        return texts;
     }
 
     private void rewrite(Definition macro, Mend mend) {

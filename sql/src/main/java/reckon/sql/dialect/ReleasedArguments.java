@@ -34,22 +34,25 @@ public record ReleasedArguments() implements Mend {
                     .formatted(
                             SPLIT.formatted("string_split_regex(t, separator)"),
                             SPLIT.formatted("string_split_regex(t, separator, options)")),
+            "CREATE MACRO \"released regexp_split_to_table\"(t, separator) AS unnest(%s)"
+                    .formatted(SPLIT.formatted("string_split_regex(t, separator)")),
             """
             CREATE MACRO "released substring_grapheme"(t, place) AS system.main.substring_grapheme(t, place), \
             (t, place, n) AS system.main.substring_grapheme(t, CASE WHEN place BETWEEN -4294967296 AND -%1$s \
             THEN least(-%1$s, -1) ELSE place END, n)""".formatted("system.main.length_grapheme(t)"));
 
-    private static final Map<String, String> BY_ALIAS = Map.of(
-            "date_part", "date_part",
-            "datepart", "date_part",
-            "string_split", "string_split",
-            "str_split", "string_split",
-            "split", "string_split",
-            "string_to_array", "string_split",
-            "string_split_regex", "string_split_regex",
-            "str_split_regex", "string_split_regex",
-            "regexp_split_to_array", "string_split_regex",
-            "substring_grapheme", "substring_grapheme");
+    private static final Map<String, String> BY_ALIAS = Map.ofEntries(
+            Map.entry("date_part", "date_part"),
+            Map.entry("datepart", "date_part"),
+            Map.entry("string_split", "string_split"),
+            Map.entry("str_split", "string_split"),
+            Map.entry("split", "string_split"),
+            Map.entry("string_to_array", "string_split"),
+            Map.entry("string_split_regex", "string_split_regex"),
+            Map.entry("str_split_regex", "string_split_regex"),
+            Map.entry("regexp_split_to_array", "string_split_regex"),
+            Map.entry("substring_grapheme", "substring_grapheme"),
+            Map.entry("regexp_split_to_table", "regexp_split_to_table"));
 
     /** The text decides, since no plan shows a call on constants. */
     @Override
