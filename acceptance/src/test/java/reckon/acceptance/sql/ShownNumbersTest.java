@@ -246,12 +246,13 @@ class ShownNumbersTest {
         assertThat(rowsCompared(form)).isZero();
     }
 
-    @Test
-    void digitsMayBePutBeforeANumberAfterItsList() {
-        String sql = pipeline("SELECT 2027000000 + unnest(list(n)) AS no FROM v GROUP BY k");
+    @ParameterizedTest
+    @ValueSource(strings = {"2027000000 + unnest(list(n))", "unnest(list_sort(list('R' || n)))"})
+    void aListMayBeSortedByTextAndItsNumbersMayGetMoreDigits(String form) {
+        String sql = pipeline("SELECT " + form + " AS no FROM v GROUP BY k");
         engine.run(sql + "; CREATE TABLE numbers AS SELECT n FROM v", SPREAD);
         ExpectedToFail.because(
-                "a list remembers the digits as they were",
+                "a list remembers digits and places as they were",
                 () -> assertThatCode(() -> engine.run(sql, SPREAD)).doesNotThrowAnyException());
     }
 
