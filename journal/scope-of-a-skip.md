@@ -36,3 +36,12 @@ A neighbour without an index needs a pattern. The ledger's skips gain a field.
 Take two regions with equal tables and equal series, or none, which differ only in their index's name. If South takes North's index, its SQL
 is North's. Its submission under a new key is then, byte for byte, one that North could send with new rows, and North's operator has said that
 South's runs billed something else. Whatever refuses the one refuses the other, so no rule can tell them apart.
+
+## Checks
+
+| Check | Code | Result |
+|---|---|---|
+| The testers' 26 scripts on billing, 13 of them ported to named adoption | 1bacbc11, before two rounds of mends | All hold. |
+| `EditedPipelinesTest`, on the ledger alone: 2,200 nights of two pipelines, with edits, switched indexes, refusals, adoptions, skips, `forget`, `void` and a rebuilt ledger | 26edc99c | No day is billed twice or left unbilled, unless a command named its run. |
+| Real clusters of 0.4.0, 0.8.0 and 0.9.0 with three pipelines each, upgraded by the changelog's steps for indexes | 26edc99c | Old rows are refused, and the next nights publish. |
+| The same 26 scripts | 26edc99c | The first 20 hold. Time ran out before the others. |
