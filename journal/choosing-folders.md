@@ -23,7 +23,8 @@ folders give it. If they differ, the run is refused and asks for `hive_types`. S
 **Two things are still taken from other folders' names,** since the pure rule stopped ordinary nights.
 
 - `month=10` stays text beside `month=09`. Otherwise a published column would change its type each October, and a padded `day` on each tenth. The values have one width, so their order is the same, and the padded folder is always the earlier one.
-- A key is text if the pipeline fails with its detected type and another folder makes it text, as for `depot <> 'K7'`. That turns a failure into a result, and never one result into another.
+- A key by which folders are chosen is text if one of them with a file makes it so, as in DuckDB. The pure rule made `depot = '7'` a number, which joined the rates of `7` and `007`.
+  So a first `depot=K7` or `day=tmp` does change that key's type, and the independence above holds only for the columns and the keys further down.
 
 **What is not pruned.** If no folder passes, all lend their columns. A column that the files store too rules out no folder: a row whose stored day contradicts its folder must fail the run,
 and pruning would drop it silently. Sources with `union_by_name`, `store_rejects`, several paths or undeclared CSV have all files as their input, as in DuckDB.

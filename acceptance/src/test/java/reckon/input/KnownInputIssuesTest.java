@@ -132,6 +132,40 @@ class KnownInputIssuesTest {
         }
     }
 
+    @Test
+    void twoDepotsMaySendEqualFees() throws IOException {
+        Files.copy(write("kiel.csv", "item,fee/rent,100/"), root.resolve("ulm.csv"));
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Source source = catalog.pin(spec("*.csv"));
+            catalog.refuseCopies(source, true, _ -> true, files());
+            Throwable unlisted = catchThrowable(() -> catalog.refuseCopies(source, false, _ -> true, files()));
+            ExpectedToFail.because(
+                    "they look like one file that was sent twice",
+                    () -> assertThat(unlisted).isNull());
+        }
+    }
+
+    @Test
+    void aFolderThatIsRuledOutTypesNoKeyOfUndeclaredCsv(@TempDir Path folder) throws IOException {
+        try (InProcess engine = new InProcess(folder)) {
+            for (String place : List.of("day=4/depot=9", "day=4/depot=10", "day=5/depot=K7")) {
+                Files.writeString(
+                        Files.createDirectories(engine.input().resolve(place)).resolve("a.csv"), "fee\n5\n");
+            }
+            Function<String, List<String>> first = days -> RunningCluster.rows("FROM '"
+                    + engine.run(
+                                    "CREATE TABLE t AS SELECT min(depot) FROM read_csv('" + days
+                                            + "/*/a.csv') WHERE day = 4",
+                                    InProcess.OPTIONS)
+                            .output()
+                    + "/t/*.parquet'");
+            assertThat(first.apply("day=4")).containsExactly("9");
+            List<String> ofAll = first.apply("*");
+            ExpectedToFail.because(
+                    "all of its folders are the input", () -> assertThat(ofAll).containsExactly("9"));
+        }
+    }
+
     private void assertRefused(Source source, ExpectedFile listed, String cause) {
         assertThatThrownBy(() -> new Delivery(files(), List.of(listed)).requireAsListed(List.of(source)))
                 .hasMessageContaining(cause);

@@ -53,9 +53,15 @@ public final class SampleTables implements AutoCloseable {
                 filter.conjuncts(),
                 term -> term.reads().stream().allMatch(column -> column.type().equals(Type.VARCHAR))
                         && term.isSameInEveryTask()
+                        && hasNoTime(term)
                         && table.passing(term).isPresent());
         return table.rows() > 0
                 && table.passing(Expr.and(onText)).filter(BitSet::isEmpty).isEmpty();
+    }
+
+    private static boolean hasNoTime(Expr part) {
+        return List.of(Type.VARCHAR, Type.BOOLEAN, Type.INTEGER, Type.BIGINT).contains(part.type())
+                && part.operands().stream().allMatch(SampleTables::hasNoTime);
     }
 
     private SampleTable of(Source source, List<Sample> samples) {

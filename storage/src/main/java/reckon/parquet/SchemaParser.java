@@ -217,6 +217,9 @@ final class SchemaParser {
                 default -> thrift.skip();
             }
         }
+        if ((converted == TIMESTAMP_MILLIS && unit != MILLIS) || (converted == TIMESTAMP_MICROS && unit != MICROS)) {
+            throw new MalformedParquetException("its footer gives the column " + name + " two units of time");
+        }
     }
 
     private @Nullable Flat flat() {

@@ -77,6 +77,18 @@ class DamagedParquetTest extends InputFixture {
                 ReckonException.Kind.DATA, () -> input.scan(input.pin("a.parquet")), "a.parquet", "amount", "scale");
     }
 
+    @Test
+    void aFlippedBitInOneOfATimestampsTwoUnitsIsRefused() throws Exception {
+        Path file = input.copy("SELECT TIMESTAMP '2027-01-04 10:00' AS sent", "a.parquet");
+        String bytes = Files.readString(file, ISO_8859_1);
+        String localInMicros = new String(new char[] {0x8c, 0x12, 0x1c, 0x2c});
+        assertThat(bytes).containsOnlyOnce(localInMicros);
+        Files.writeString(
+                file, bytes.replace(localInMicros, localInMicros.replace((char) 0x2c, (char) 0x3c)), ISO_8859_1);
+        assertFails(
+                ReckonException.Kind.DATA, () -> input.scan(input.pin("a.parquet")), "a.parquet", "sent", "two units");
+    }
+
     /** A sample's, or those of a file with so many rows. */
     private byte[] bytesOf(String name) throws IOException {
         if (name.matches("\\d+")) {

@@ -81,6 +81,21 @@ class LookAlikesTest {
                 .contains("idle/upload.csv is a copy of idle/bonn.csv");
     }
 
+    @Test
+    void aCopyIsRefusedWhoseRowPassesOnlyInTheRunsTimeZone() throws IOException {
+        Path folder = Files.createDirectories(cluster.input().resolve("zoned"));
+        Files.copy(
+                Files.writeString(folder.resolve("a.csv"), "sent,fee\n2027-01-03 23:30:00+00,5\n"),
+                folder.resolve("b.csv"));
+        String sql =
+                "CREATE TABLE t AS FROM read_csv('zoned', all_varchar = true) WHERE try_cast(sent AS TIMESTAMPTZ)::DATE = DATE '2027-01-04'";
+        assertThat(cluster.run("zoned", sql, "--time-zone", "Europe/Berlin")
+                        .json()
+                        .path("error")
+                        .asString(""))
+                .contains("is a copy of");
+    }
+
     private static List<String> rows(String key, String sql) {
         return RunningCluster.table(cluster.run(key, sql).expect(0).json(), "t");
     }

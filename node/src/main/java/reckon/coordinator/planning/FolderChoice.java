@@ -51,12 +51,24 @@ final class FolderChoice {
                         read,
                         level -> {
                             types.see(level);
+                            List<List<String>> kinds = Lists.grouped(level, types::kindOf);
+                            if (kinds.size() > 1) {
+                                kinds.forEach(alike -> alike.stream()
+                                        .filter(folders::hasFile)
+                                        .findFirst()
+                                        .ifPresent(types::noteChoice));
+                            }
                             List<String> kept = new ArrayList<>();
-                            for (List<String> alike : Lists.grouped(level, types::kindOf)) {
+                            for (List<String> alike : kinds) {
                                 List<String> joined = Lists.join(telling, List.of(alike.getFirst()));
-                                kept.addAll(verdict(alike, types.of(joined, current), sources, session, read)
-                                        .map(Verdict::passing)
-                                        .orElse(alike));
+                                List<Verdict> all = verdicts(
+                                        alike,
+                                        types.withTexts(joined, types.of(joined, current)),
+                                        sources,
+                                        session,
+                                        read);
+                                all.forEach(verdict -> kept.addAll(verdict.passing()));
+                                kept.addAll(all.isEmpty() ? alike : List.of());
                             }
                             return kept;
                         },
@@ -73,21 +85,23 @@ final class FolderChoice {
     Map<String, Type> typesIn(List<Source> sources, Session session) {
         Source own = FolderBindings.find(sources, spec).orElseThrow();
         List<String> chosen = KeyFolders.withRowsOf(own);
-        Map<String, Type> detected = types.withPadding(chosen, types.of(chosen, types.detectedIn(own)));
-        return verdict(chosen, detected, sources, session, new HashSet<>())
+        Map<String, Type> detected = types.withTexts(chosen, types.of(chosen, types.detectedIn(own)));
+        return verdicts(chosen, detected, sources, session, new HashSet<>()).stream()
+                .reduce((best, next) -> Set.copyOf(best.passing()).containsAll(next.passing()) ? best : next)
                 .map(Verdict::types)
                 .orElse(detected);
     }
 
     /**
-     * Empty if the pipeline does not fit the keys, or its filter fails on them.
+     * One for each reading of the keys that the pipeline fits, and on which its filter does not fail.
      *
      * @param read is told which keys the filter looks at
      */
-    private Optional<Verdict> verdict(
+    private List<Verdict> verdicts(
             List<String> some, Map<String, Type> detected, List<Source> sources, Session session, Set<String> read) {
         Map<String, Type> current =
                 types.detectedIn(FolderBindings.find(sources, spec).orElseThrow());
+        List<Verdict> verdicts = new ArrayList<>();
         for (Map<String, Type> typing : types.readingsOf(detected)) {
             // A filter passes along a join only between keys of one type, so those of the other sources follow.
             List<Source> retyped = Lists.map(sources, source -> KeyTypes.retyped(source, current, typing));
@@ -97,11 +111,9 @@ final class FolderChoice {
                             KeyTypes.keysOf(FolderBindings.find(retyped, spec).orElseThrow()),
                             session));
             filter.ifPresent(found -> read.addAll(found.keysRead()));
-            Optional<List<String>> passing = filter.flatMap(found -> found.passing(some));
-            if (passing.isPresent()) {
-                return Optional.of(new Verdict(typing, passing.get()));
-            }
+            filter.flatMap(found -> found.passing(some))
+                    .ifPresent(passing -> verdicts.add(new Verdict(typing, passing)));
         }
-        return Optional.empty();
+        return verdicts;
     }
 }

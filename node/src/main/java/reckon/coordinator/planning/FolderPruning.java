@@ -132,10 +132,12 @@ public final class FolderPruning {
             return;
         }
         Map<String, Type> read = types.detectedIn(ReadFields.of(bound).get(index));
-        Session.withEmptyDatabase(
-                        timeZone,
-                        session -> new FolderFilter(new ScanFilters(bound).of(index), KeyTypes.keysOf(source), session)
-                                .passing(all))
+        Session.withEmptyDatabase(timeZone, session -> {
+                    FolderFilter filter =
+                            new FolderFilter(new ScanFilters(bound).of(index), KeyTypes.keysOf(source), session);
+                    read.keySet().removeAll(filter.keysRead());
+                    return filter.passing(all);
+                })
                 .ifPresent(passing -> types.requireOwn(read, passing, all));
     }
 

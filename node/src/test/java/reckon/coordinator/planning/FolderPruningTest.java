@@ -81,13 +81,13 @@ class FolderPruningTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            2027-01-02 | p = '2027-01-02'           | 2027-01-01 2027-01-03 NULL tmp 0 __HIVE_DEFAULT_PARTITION__
-            2027-01-02 | p = '2027-1-2'             | tmp 2027-01-03 NULL
+            2027-01-02 | p = '2027-01-02'           | 2027-01-01 2027-01-03 NULL __HIVE_DEFAULT_PARTITION__
+            2027-01-02 | p = '2027-1-2'             | 2027-01-03 NULL
             2027-01-02 | p > DATE '2027-01-01'      | NULL 2027-01-01
             09         | p = '09'                   | 10 01 11 NULL x
             09         | p = 9                      | 10 01 NULL
             9          | p BETWEEN 5 AND 9          | 10 NULL 1
-            9          | p = '9'                    | K7 10 09
+            9          | p = '9'                    | 10 NULL
             K7         | p = 'K7'                   | 9 L1 NULL
             K7         | p LIKE 'K%'                | 9 L1 NULL
             """)
@@ -119,6 +119,9 @@ class FolderPruningTest {
             09 10 11 | p < '9'          | 09 10 11
             7 8 K7   | p <> 'K7'        | 7 8
             7 8 K7   | p IN ('7', 'K7') | 7 K7
+            007 7 8  | p <> '007'       | 7 8
+            01067 10115 20095 80331 | (p >= '1' AND p < '3') OR p = '80331' | 10115 20095 80331
+            7 007 K7 | p = '7'          | 7
             7 8 K7   | p LIKE '7%'      | 7
             """)
     void aKeyStaysTextIfItIsPaddedOrThePipelineNeedsText(String values, String filter, String files)

@@ -74,6 +74,10 @@ public final class KeyFolders {
         return back + 1 + back / 2;
     }
 
+    public boolean hasFile(String folder) {
+        return fileIn(folder, MOST_LEVELS).isPresent();
+    }
+
     private Optional<String> fileIn(String folder, int depth) {
         Level level = levelOf(folder);
         return level.folders().isEmpty() || depth == 1

@@ -22,6 +22,7 @@ public final class KeyTypes {
     private final ReadOptions options;
     private final Map<String, Type> ofValue = new HashMap<>();
     private final Map<String, Set<String>> seen = new HashMap<>();
+    private final Set<String> textKeys = new HashSet<>();
 
     KeyTypes(ReadOptions options) {
         this.options = options;
@@ -112,9 +113,15 @@ public final class KeyTypes {
         return readings;
     }
 
-    /** A key that is padded to one width is text all year: {@code month=10} after {@code month=09} too. */
-    public Map<String, Type> withPadding(List<String> folders, Map<String, Type> detected) {
+    /** A key by which folders are chosen is text if one of them makes it so. The pipeline may rely on that anywhere. */
+    public void noteChoice(String folder) {
+        kindOf(folder).forEach((key, type) -> textKeys.addAll(type.equals(Type.VARCHAR) ? Set.of(key) : Set.of()));
+    }
+
+    /** With the keys that stay text. One that is padded to one width is text all year: {@code month=10} after {@code month=09} too. */
+    public Map<String, Type> withTexts(List<String> folders, Map<String, Type> detected) {
         Map<String, Type> types = new TreeMap<>(detected);
+        textKeys.forEach(key -> types.replace(key, Type.VARCHAR));
         valuesIn(folders).forEach((key, values) -> {
             if (seen.getOrDefault(key, Set.of()).stream()
                     .filter(other -> other.startsWith("0") && other.matches("\\d{2,}"))
@@ -129,7 +136,7 @@ public final class KeyTypes {
     public void requireOwn(Map<String, Type> keys, List<String> passing, List<String> all) {
         see(all);
         Map<String, Type> ofAll = of(all, keys);
-        withPadding(passing, of(passing, keys)).forEach((key, own) -> {
+        withTexts(passing, of(passing, keys)).forEach((key, own) -> {
             Type given = keys.getOrDefault(key, own);
             if (!own.equals(given) && given.equals(ofAll.get(key))) {
                 throw new ReckonException(
