@@ -8,7 +8,7 @@ All ran on four cores.
 | The 51 scripts of earlier bugs | Not run | Twenty ran: 14 held, none was broken, and six could not set their scene. |
 | 256 open runs of six kinds on three workers of 400 MiB, under kills and pauses | With 16 faults all runs were right, but every worker ran out of heap. | With 12 faults all 256 were right, and no node died. At most 239 were open at first. |
 
-The second column was taken on an overloaded machine, before the last change to what counts as progress. One of the six scripts needs 17 cores. The other five were not
+The last column was taken on an overloaded machine, before the last change to what counts as progress. One of the six scripts needs 17 cores. The other five were not
 repeated: two clusters were not ready in time, one wait ran out, and the controls of the flapping link and of the leader's memory under a filter failed.
 
 | Lead | Result |
