@@ -105,7 +105,7 @@ abstract class ServedTypesCases {
             new Refused("1.25::DECIMAL(9,2) AS v", "1.25::DECIMAL(9,4) AS v", "Cast it to DECIMAL(9,2)"),
             new Refused("1 AS v", "'1' AS v", "Cast it to INTEGER"),
             new Refused("0.1::FLOAT AS v", "0.5::DOUBLE AS v", "Cast it to DOUBLE"),
-            new Refused("1 AS v", "1 AS \"Δ\", 2 AS \"δ\"", "only in case"),
+            new Refused("1 AS v", "1 AS v, {'Δ': 1, 'δ': 2} AS s", "only in case"),
             new Refused("[1] AS v", "1 AS v", "Cast it to INTEGER[]"),
             new Refused("1 AS v", "1 AS Run_Key", "Rename it"));
 
