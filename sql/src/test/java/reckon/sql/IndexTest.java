@@ -171,6 +171,19 @@ class IndexTest {
             `SELECT a || now() AS k FROM billed`                                | the instant of the run
             SELECT coalesce(to_timestamp(a), now()) AS k FROM billed            | the instant of the run
             SELECT format('{}-{}', a, now()) AS k FROM billed                   | the instant of the run
+            `SELECT strftime(now(), '%Y%m%d%H%M%S') AS k` | the instant of the run
+            `SELECT a || strftime(now(), '%Y%m%d%H%M') AS k FROM billed` | the instant of the run
+            `SELECT a * 100 + second(now()) AS k FROM billed` | the instant of the run
+            `SELECT date_trunc('second', now()) AS k` | the instant of the run
+            `SELECT substr(md5(a || now()), 1, 8) AS k FROM billed` | the instant of the run
+            `SELECT (a || now())[1:30] AS k FROM billed` | the instant of the run
+            `SELECT strftime(coalesce(to_timestamp(a), now()), '%c') AS k FROM billed` | the instant of the run
+            `SELECT strftime(max(t), f) AS k FROM (SELECT now() AS t, '%c' AS f FROM billed) GROUP BY f` | the instant of the run
+            `SELECT CASE WHEN a = 1 THEN 'x' WHEN a = 2 THEN localtime::VARCHAR END AS k FROM billed` | the instant of the run
+            `SELECT timezone(a::VARCHAR, now()) AS k FROM billed` | the instant of the run
+            `SELECT unnest([ago(INTERVAL 1 DAY), now()]) AS k` | the instant of the run
+            `SELECT {'id': a, 'at': now()}::VARCHAR AS k FROM billed` | the instant of the run
+            `SELECT 'x' AS k UNION ALL FROM (VALUES ('y'), (strftime(now(), '%c')))` | the instant of the run
             SELECT uuid() AS k                                                  | next_number, random or uuid
             SELECT max(CAST(random() * 9 AS INTEGER)) AS k FROM billed          | next_number, random or uuid
             SELECT concat('N', next_number('S', row_number() OVER (ORDER BY a))) AS k FROM billed UNION SELECT 'x' | next_number, random
@@ -180,7 +193,22 @@ class IndexTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"current_date", "date_trunc('month', now())", "strftime(now(), '%Y-%m')"})
+    @ValueSource(
+            strings = {
+                "current_date",
+                "date_trunc('month', now())",
+                "strftime(now(), '%Y-%m')",
+                "strftime(now() - INTERVAL 30 MINUTE, '%Y%m%d%H')",
+                "time_bucket(INTERVAL 15 MINUTE, now())",
+                "left(now()::VARCHAR, 10)",
+                "epoch_ms(now()) // 86400000",
+                "coalesce(to_timestamp(a), now())::DATE",
+                "date_diff('day', to_timestamp(a), now())",
+                "date_trunc(a::VARCHAR, now())",
+                "timezone(a::VARCHAR, now())::DATE",
+                "CASE WHEN to_timestamp(a) < now() THEN 'late' ELSE 'due' END",
+                "arg_max(a, coalesce(to_timestamp(a), now())) OVER ()"
+            })
     void theRunsPeriodMayBeAKey(String period) {
         assertThat(bind(onQuery("SELECT a || " + period + " AS k FROM billed"), "UTC")
                         .indexes())

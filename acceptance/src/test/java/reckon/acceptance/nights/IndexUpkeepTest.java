@@ -345,19 +345,45 @@ class IndexUpkeepTest {
     }
 
     @Test
-    void anUnsignedHugeKeyIsAdoptedOnlyWithACast() {
-        String sql = "CREATE TABLE $own_billed AS SELECT (id + 1000000000000000000)::UHUGEINT AS id FROM 'in.parquet';";
-        office.publish("first", sql);
-        office.adoptRuns(sql + INDEX, "first").expect(0);
-        String refusal = office.refusal("second", sql + INDEX);
-        ExpectedToFail.because(
-                "the index has the published type", () -> assertThat(refusal).contains("already claimed"));
+    void anUnsignedHugeKeyIsAdoptedAndComparedExactly() {
+        String all =
+                "CREATE TABLE $own_billed AS FROM (SELECT (id + 1000000000000000000)::UHUGEINT AS id FROM 'in.parquet');";
+        String fresh = all.replace(";", " ANTI JOIN claimed('$own') USING (id);") + INDEX;
+        office.publish("first", all);
+        office.adoptRuns(all + INDEX, "first").expect(0);
+        office.assertClaimed(all + INDEX);
 
-        office.adoptRuns(sql + INDEX, "first", "--from=SELECT id::UHUGEINT FROM $own_billed")
-                .expect(0);
-        office.assertClaimed(sql + INDEX);
-        office.write("in.parquet", "FROM range(3, 5) t(id)");
-        office.publish("next", sql + INDEX);
+        String two = "; SELECT error('billed ' || count(*)) FROM $own_billed HAVING count(*) <> 2";
+        for (int end : List.of(5, 7)) {
+            office.write("in.parquet", "FROM range(" + end + ") t(id)");
+            office.publish("to-" + end, fresh + two);
+        }
+    }
+
+    @Test
+    void anUnsignedHugeKeyIsNotComparedWithSignedOnes() {
+        String sql = "CREATE TABLE $own_billed AS SELECT id::UHUGEINT AS id FROM 'in.parquet';";
+        office.publish("first", sql);
+        office.publish("signed", "CREATE TABLE $own_billed AS SELECT -1 AS id;");
+        office.adoptRuns(sql + INDEX, "*").expect(0);
+        assertThat(office.refusal("mixed", sql + INDEX)).contains("(id HUGEINT)", "cast them");
+    }
+
+    @Test
+    void rowsThatAHashOfTheClockPickedAreRebuiltExactly() throws IOException {
+        String sql = IDS.replace(";", " ORDER BY hash(id, now()) LIMIT 5;");
+        office.write("in.parquet", "FROM range(1000) t(id)");
+        office.publish("first", sql);
+        // It compares the rebuilt table with the published one.
+        office.adopt(sql + INDEX, "--run=$own-first").expect(0);
+    }
+
+    @Test
+    void aKeyOfTheInstantPassesInAStatementThatRunsWhole() {
+        String sql = "CREATE TABLE $own_billed AS SELECT id || now() AS id FROM 'in.parquet' LIMIT 100%;" + INDEX;
+        String error = office.submit("first", sql).path("error").asString("");
+        ExpectedToFail.because(
+                "its formulas are not known", () -> assertThat(error).contains("the instant of the run"));
     }
 
     @ParameterizedTest

@@ -215,7 +215,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                                 .isEmpty());
     }
 
-    /** Not so if its keys come from a run that is gone, or if it reads the clock, of which the ledger keeps only milliseconds. */
+    /** Not so if its keys come from a run that is gone, or if it reads the clock, whose microseconds releases up to 0.13.0 used and did not keep. */
     private boolean dependsOnlyOnItsRequest(Pipeline pipeline, PastView past) {
         return !Clock.isMentioned(Fragment.of(request.sql()))
                 && Declarations.of(request.file(), request.sql()).indexedTables().values().stream()

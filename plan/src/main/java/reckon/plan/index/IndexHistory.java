@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
@@ -69,11 +70,23 @@ public record IndexHistory(
         return types;
     }
 
+    /** As {@code claimed} shows them. */
+    public List<KeyColumn> shownColumns() {
+        List<Type> types = widest(columns);
+        return IntStream.range(0, types.size())
+                .mapToObj(i -> new KeyColumn(columns.get(i).name(), types.get(i)))
+                .toList();
+    }
+
     private static Type wider(Type one, Type other) {
+        if (one.equals(other)) {
+            return one;
+        }
+        if (List.of(one, other).contains(KeyColumn.UHUGEINT)) {
+            return KeyColumn.PUBLISHED_HUGEINT;
+        }
         Type widest = new KeyColumn("", one).widest().type();
-        return one.equals(other)
-                ? one
-                : !widest.equals(Type.HUGEINT) || isHuge(one) || isHuge(other) ? widest : Type.BIGINT;
+        return !widest.equals(Type.HUGEINT) || isHuge(one) || isHuge(other) ? widest : Type.BIGINT;
     }
 
     private static boolean isHuge(Type type) {

@@ -2,7 +2,7 @@ package reckon.plan.index;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import reckon.plan.Lists;
+import java.util.stream.IntStream;
 import reckon.plan.Type;
 
 /**
@@ -12,10 +12,18 @@ import reckon.plan.Type;
  */
 public record KeyColumn(String name, Type type) {
     static final Type PUBLISHED_HUGEINT = Type.decimal(38, 0);
+    static final Type UHUGEINT = Type.of(Type.Kind.UHUGEINT);
 
     /** Whether both are the same index: equal names in equal order, and equal types but for the width of integers and timestamps, which Parquet does not keep. */
     public static boolean match(List<KeyColumn> some, List<KeyColumn> others) {
-        return Lists.map(some, KeyColumn::widest).equals(Lists.map(others, KeyColumn::widest));
+        return some.size() == others.size()
+                && IntStream.range(0, some.size()).allMatch(i -> some.get(i).matches(others.get(i)));
+    }
+
+    private boolean matches(KeyColumn other) {
+        return widest().equals(other.widest())
+                || (name.equals(other.name)
+                        && List.of(type, other.type).containsAll(List.of(UHUGEINT, PUBLISHED_HUGEINT)));
     }
 
     public static String describe(List<KeyColumn> columns) {

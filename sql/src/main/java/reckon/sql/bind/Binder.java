@@ -1,13 +1,19 @@
 package reckon.sql.bind;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import reckon.plan.Column;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
@@ -18,7 +24,9 @@ import reckon.plan.index.UniqueIndex;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.SideSessions;
+import reckon.sql.dialect.Clock;
 import reckon.sql.index.ClaimedKeys;
+import reckon.sql.index.InstantKeys;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
@@ -54,14 +62,7 @@ public final class Binder {
      * that gives no key.
      */
     public static Optional<UniqueIndex> indexOfVariables(String sql, String index, BindSettings settings) {
-        List<Definition> needed = new ArrayList<>();
-        for (Definition definition : Script.parse(sql).reversed()) {
-            if (definition.kind() == Definition.Kind.INDEX
-                    ? definition.key().equals(index)
-                    : Definition.mentionedIn(needed).contains(definition.key())) {
-                needed.addFirst(definition);
-            }
-        }
+        List<Definition> needed = new ArrayList<>(neededBy(index, Script.parse(sql)));
         // The part may have no output of its own, which a pipeline needs.
         needed.add(Definition.check(Fragment.of("SELECT 1")));
         try {
@@ -78,6 +79,20 @@ public final class Binder {
             }
             return Optional.empty();
         }
+    }
+
+    private static List<Definition> neededBy(String index, List<Definition> pipeline) {
+        List<Definition> needed = new ArrayList<>();
+        Set<String> mentioned = new HashSet<>();
+        for (Definition definition : pipeline.reversed()) {
+            if (definition.kind() == Definition.Kind.INDEX
+                    ? definition.key().equals(index)
+                    : mentioned.contains(definition.key())) {
+                needed.addFirst(definition);
+                mentioned.addAll(Definition.mentionedIn(List.of(definition)));
+            }
+        }
+        return needed;
     }
 
     private static Pipeline bindHere(
@@ -97,13 +112,19 @@ public final class Binder {
                     settings,
                     spec -> known.computeIfAbsent(spec, sources));
             try (SideSessions side = new SideSessions(settings.timeZone())) {
-                return Session.withEmptyDatabase(
-                        settings.timeZone(), plain -> attempt.bindOnceOrTwice(plain, side, foresee));
+                return Session.withEmptyDatabase(settings.timeZone(), plain -> {
+                    Pipeline bound = attempt.bindOnceOrTwice(plain, side, foresee);
+                    attempt.refuseKeysOfTheInstant(plain, side);
+                    return bound;
+                });
             }
         } catch (Refusal refusal) {
             throw refusal.in(fileName, 1);
         }
     }
+
+    /** @param keys the columns of each index */
+    private record Keyed(List<Pipeline.Step> steps, List<List<Column>> keys) {}
 
     private record Attempt(
             String fileName,
@@ -124,6 +145,41 @@ public final class Binder {
                 };
             }
             return late.allBind(plain) ? first.get() : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
+        }
+
+        void refuseKeysOfTheInstant(Session plain, SideSessions side) {
+            List<Definition> indexes = Lists.filter(
+                    definitions,
+                    index -> index.kind() == Definition.Kind.INDEX
+                            && neededBy(index.key(), definitions).stream()
+                                    .anyMatch(needed -> Clock.isMentioned(needed.body())));
+            if (indexes.isEmpty()) {
+                return;
+            }
+            List<Keyed> both =
+                    Lists.map(InstantKeys.instantsNear(settings.admitted()), now -> bindAt(now, indexes, plain, side));
+            InstantKeys check =
+                    new InstantKeys(both.getFirst().steps(), both.getLast().steps(), plain);
+            for (int index = 0; index < indexes.size(); index++) {
+                List<Column> early = both.getFirst().keys().get(index);
+                List<Column> late = both.getLast().keys().get(index);
+                try {
+                    IntStream.range(0, early.size()).forEach(i -> check.refuseIfChanging(early.get(i), late.get(i)));
+                } catch (Refusal refusal) {
+                    throw refusal.in(fileName, indexes.get(index).line());
+                }
+            }
+        }
+
+        private Keyed bindAt(Instant now, List<Definition> indexes, Session plain, SideSessions side) {
+            var then = new BindSettings(settings.variables(), now, settings.timeZone(), settings.histories());
+            return plain.withStrictDatabase(settings.timeZone(), session -> {
+                StatementBinder binder = new StatementBinder(
+                        session, plain, then, sources, definitions, side, rel -> Rebinding.bind(plain, rel));
+                Lists.filter(definitions, definition -> definition.kind() != Definition.Kind.INDEX)
+                        .forEach(definition -> bind(binder, definition, fileName));
+                return new Keyed(binder.steps(), Lists.map(indexes, binder::keysOf));
+            });
         }
 
         private Pipeline bindAll(

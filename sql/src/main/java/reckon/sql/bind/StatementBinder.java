@@ -6,14 +6,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
-import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.Type;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
@@ -142,17 +140,9 @@ final class StatementBinder {
         Relation table = tables.read(name);
         IndexStatement statement = IndexStatement.of(definition, table.slots(), settings.histories());
         Rel.Read read = (Rel.Read) table.rel();
-        List<Column> keys = Lists.map(
-                IndexStatement.columnsOf(definition, table.slots()),
-                key -> read.origins().get(read.columns().indexOf(key)));
+        List<Column> keys = keysOf(definition, table);
         KeyOrigins origins = new KeyOrigins(steps.all());
-        // DuckDB evaluates some operands as it binds them, so the clock can arrive as a literal.
-        Expr now = context.clock().as(Type.Kind.TIMESTAMPTZ);
-        Constants constants = context.constants();
-        origins.refuseDrawn(
-                keys,
-                List.of(now, constants.fold(now), constants.fold(context.clock().as(Type.Kind.TIMESTAMP))),
-                constants.folded());
+        origins.refuseDrawn(keys);
         UniqueIndex index = new UniqueIndex(
                 definition.key(),
                 statement.columns(),
@@ -166,6 +156,22 @@ final class StatementBinder {
                         : statement.check(index.constantKeys() == null));
         restated.forEach(names::expect);
         restated.forEach(this::bindOwn);
+    }
+
+    /** As the step of the index's table has them. */
+    List<Column> keysOf(Definition index) {
+        return keysOf(index, tables.read(IndexStatement.tableOf(index)));
+    }
+
+    private static List<Column> keysOf(Definition index, Relation table) {
+        Rel.Read read = (Rel.Read) table.rel();
+        return Lists.map(
+                IndexStatement.columnsOf(index, table.slots()),
+                key -> read.origins().get(read.columns().indexOf(key)));
+    }
+
+    List<Pipeline.Step> steps() {
+        return steps.all();
     }
 
     /** What we have written ourselves has none of the forms that are refused or mended. */

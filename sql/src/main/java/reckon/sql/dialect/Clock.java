@@ -74,7 +74,8 @@ public record Clock(Instant admitted) {
 
     public Expr as(Kind kind) {
         if (kind == Kind.TIMESTAMPTZ) {
-            String text = admitted.truncatedTo(ChronoUnit.MICROS).toString();
+            // The ledger keeps no more, and a run that is bound again must read the same clock.
+            String text = admitted.truncatedTo(ChronoUnit.MILLIS).toString();
             return new Expr.Cast(new Expr.Literal(Type.VARCHAR, text), Type.of(kind), false);
         }
         return new Expr.Cast(as(kind == Kind.TIME ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ), Type.of(kind), false);

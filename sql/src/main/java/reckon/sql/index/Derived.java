@@ -2,9 +2,7 @@ package reckon.sql.index;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -12,85 +10,34 @@ import reckon.plan.Lists;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
-import reckon.plan.Type;
 
 /** The columns of a pipeline that are computed from values of one kind. */
 final class Derived {
-    /** They keep the digits of an instant. Any other function may cut it down to a period, which is a sound key. */
-    private static final Set<String> KEEPING_INSTANTS = Set.of(
-            "||",
-            "+",
-            "-",
-            "concat",
-            "coalesce",
-            "ifnull",
-            "nullif",
-            "greatest",
-            "least",
-            "format",
-            "printf",
-            "replace",
-            "lower",
-            "upper",
-            "concat_ws",
-            "timezone",
-            "epoch",
-            "epoch_ms",
-            "epoch_us",
-            "epoch_ns",
-            "hash",
-            "md5",
-            "sha1",
-            "sha256");
-
     private enum From {
         DRAWS,
-        CHANCE,
-        INSTANT
+        CHANCE
     }
 
     private final Set<Column> columns = new HashSet<>();
     private final From from;
-    private final BiPredicate<Expr, Set<Column>> test;
 
-    private Derived(List<Step> steps, From from, BiPredicate<Expr, Set<Column>> test) {
+    private Derived(List<Step> steps, From from) {
         this.from = from;
-        this.test = test;
         steps.forEach(step -> step.body().operators().toList().reversed().forEach(this::follow));
     }
 
     /** From next_number, random or uuid. */
     static Set<Column> fromDraws(List<Step> steps) {
-        return new Derived(steps, From.DRAWS, Derived::readsAChoice).columns;
+        return new Derived(steps, From.DRAWS).columns;
     }
 
     /** From a random value, or from a row's place in a random order. */
     static Set<Column> fromChance(List<Step> steps) {
-        return new Derived(steps, From.CHANCE, Derived::readsAChoice).columns;
-    }
-
-    /** @param folded what each constant formula has become, with operands first */
-    static Set<Column> fromInstant(List<Step> steps, List<Expr> instant, Map<Expr, Expr> folded) {
-        Set<Expr> forms = new HashSet<>(instant);
-        folded.forEach((formula, value) -> {
-            if (keeps(formula, forms, Set.of())) {
-                forms.add(value);
-            }
-        });
-        return new Derived(steps, From.INSTANT, (value, known) -> keeps(value, forms, known)).columns;
+        return new Derived(steps, From.CHANCE).columns;
     }
 
     static boolean readsAChoice(Expr value, Set<Column> known) {
         return value.makesChoice() || value.reads().stream().anyMatch(known::contains);
-    }
-
-    private static boolean keeps(Expr value, Set<Expr> instant, Set<Column> known) {
-        boolean passesOn = value instanceof Expr.Case
-                || (value instanceof Expr.Cast cast && cast.to().kind() != Type.Kind.DATE)
-                || (value instanceof Expr.Call call && KEEPING_INSTANTS.contains(call.function()));
-        return instant.contains(value)
-                || (value instanceof Expr.Ref(Column column) && known.contains(column))
-                || (passesOn && value.operands().stream().anyMatch(operand -> keeps(operand, instant, known)));
     }
 
     private void follow(Rel rel) {
@@ -145,7 +92,7 @@ final class Derived {
     }
 
     private void follow(List<Expr> values, Column result) {
-        if (values.stream().anyMatch(value -> test.test(value, columns))) {
+        if (values.stream().anyMatch(value -> readsAChoice(value, columns))) {
             columns.add(result);
         }
     }

@@ -31,11 +31,12 @@ public record IndexStatement(
     public static IndexStatement of(Definition index, List<Column> ofTable, Histories histories) {
         List<KeyColumn> columns = Lists.map(columnsOf(index, ofTable), IndexStatement::asKey);
         IndexHistory history = histories.byName().apply(index.key());
-        if (!history.columns().isEmpty() && !KeyColumn.match(columns, history.columns())) {
-            throw new Refusal(
-                    "the index %s has the columns %s since its first use, and here %s; rename or cast them, or give the index a new name"
-                            .formatted(
-                                    index.key(), KeyColumn.describe(history.columns()), KeyColumn.describe(columns)));
+        for (List<KeyColumn> fixed : List.of(history.columns(), history.shownColumns())) {
+            if (!fixed.isEmpty() && !KeyColumn.match(columns, fixed)) {
+                throw new Refusal(
+                        "the index %s has the columns %s since its first use, and here %s; rename or cast them, or give the index a new name"
+                                .formatted(index.key(), KeyColumn.describe(fixed), KeyColumn.describe(columns)));
+            }
         }
         return new IndexStatement(index, columns, history, history.possibleViolations(histories.waivers()));
     }

@@ -3,7 +3,6 @@ package reckon.sql.index;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -12,7 +11,6 @@ import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
-import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
@@ -54,11 +52,9 @@ public final class KeyOrigins {
         return byTable;
     }
 
-    /** @param now the forms of {@code now()} */
-    public void refuseDrawn(List<Column> keys, List<Expr> now, Map<Expr, Expr> folded) {
+    public void refuseDrawn(List<Column> keys) {
         refuse(keys, drawn, "next_number, random or uuid");
         refuse(keys, Derived.fromChance(steps), "a random order");
-        refuse(keys, Derived.fromInstant(steps, now, folded), "the instant of the run");
     }
 
     /** Whether a random value decides which rows the step has. */
@@ -88,9 +84,13 @@ public final class KeyOrigins {
 
     private static void refuse(List<Column> keys, Set<Column> unsteady, String origin) {
         for (Column key : Lists.filter(keys, unsteady::contains)) {
-            throw new Refusal("the column " + key.name() + " is computed from " + origin + ", so a second"
-                    + " bill would have another key; index what is billed, such as an id of the input");
+            throw unsteady(key, origin);
         }
+    }
+
+    static Refusal unsteady(Column key, String origin) {
+        return new Refusal("the column " + key.name() + " is computed from " + origin + ", so a second"
+                + " bill would have another key; index what is billed, such as an id of the input");
     }
 
     /** Null if it is for the workers to compute them, or to say what is wrong with them. */

@@ -2,8 +2,7 @@ package reckon.sql.lower;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,15 +26,10 @@ public final class Constants {
     private static final Set<Kind> WIDER_THAN_INTEGER = Set.of(Kind.BIGINT, Kind.HUGEINT);
 
     private final Session session;
-    private final Map<Expr, Expr> folded = new LinkedHashMap<>();
+    private final Map<Expr, Expr> folded = new HashMap<>();
 
     public Constants(Session session) {
         this.session = session;
-    }
-
-    /** What each formula was folded to, with operands before the formulas that use them. */
-    public Map<Expr, Expr> folded() {
-        return Collections.unmodifiableMap(folded);
     }
 
     Expr read(JsonNode constant) {
