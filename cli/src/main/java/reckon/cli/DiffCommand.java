@@ -69,6 +69,13 @@ final class DiffCommand implements Callable<Integer> {
                         found.path("after").asString(),
                         isEqual ? "has the same rows as" : "differs from",
                         found.path("before").asString()));
+        found.path("changed_series")
+                .forEach(series -> lines.add(String.format(
+                        Locale.ROOT,
+                        "The series %s gave %s, and gives %,d.",
+                        series.path("series").asString(),
+                        Plural.of(series.path("before").asLong(), "number"),
+                        series.path("after").asLong())));
         for (JsonNode table : found.path("tables")) {
             lines.add(table.path("table").asString() + ": " + countsOf(table));
             table.path("changed_columns")

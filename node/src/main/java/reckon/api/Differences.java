@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key of the trial that has compared them
  * @param output where that has all rows that differ
+ * @param changedSeries the first of those from which the runs drew unequal counts
  */
 public record Differences(
         String key,
@@ -18,6 +19,7 @@ public record Differences(
         boolean equal,
         @Nullable String notice,
         String output,
+        List<ChangedSeries> changedSeries,
         List<Table> tables) {
     /**
      * @param before null for the run that the other replaces
@@ -52,6 +54,9 @@ public record Differences(
             String column,
             @Nullable String before,
             @Nullable String after) {}
+
+    /** With the count of numbers that each run drew from it. */
+    public record ChangedSeries(String series, long before, long after) {}
 
     /** @param rows the first of those that differ */
     public record Table(@JsonUnwrapped Shape shape, long removed, long added, List<Row> rows) {

@@ -58,6 +58,7 @@ export interface Comparison {
   equal: boolean;
   notice?: string;
   output: string;
+  changed_series: { series: string; before: number; after: number }[];
   tables: {
     table: string;
     rows_before?: number;

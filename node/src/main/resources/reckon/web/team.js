@@ -87,6 +87,9 @@ export function differences(run, listing) {
         runLink(found.before),
       ),
       found.notice ? faint(found.notice) : "",
+      ...found.changed_series.map(({ series, before, after }) =>
+        warning(`The count of numbers from the series ${series} was ${count(before)}, and is ${count(after)}.`),
+      ),
       ...found.tables.map(comparedTable),
       found.equal ? "" : faint(`All rows that differ are in ${found.output}`),
     ),

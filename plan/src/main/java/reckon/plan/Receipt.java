@@ -75,5 +75,9 @@ public record Receipt(
     }
 
     /** @param created whether the series did not exist before */
-    public record Numbers(long first, long last, boolean created) {}
+    public record Numbers(long first, long last, boolean created) {
+        public long count() {
+            return last - first + 1;
+        }
+    }
 }

@@ -102,6 +102,28 @@ class DifferencesTest {
     }
 
     @Test
+    void numbersFromAnotherSeriesDifferUnlessTheirColumnIsNamed() {
+        String sql = "CREATE TABLE notes AS SELECT id, next_number(%s) AS no FROM range(1, 4) t(id)";
+        cluster.run("serial", sql.formatted("'NOTE-DE', id"), "--again").expect(0);
+        cluster.call("diff", tried(sql.formatted("'NOTE-' || 'DE', id"), "--replaces", "serial", "--again"))
+                .expect(0);
+
+        String trial = tried(
+                sql.formatted("if(id = 3, 'NOTE-AT', 'NOTE-DE'), if(id = 3, 1, id)"),
+                "--replaces",
+                "serial",
+                "--again");
+        assertThat(Reckon.call("diff", trial, "--cluster", cluster.dir())
+                        .expect(1)
+                        .out())
+                .contains(
+                        "The series NOTE-AT gave 0 numbers, and gives 1.",
+                        "The series NOTE-DE gave 3 numbers, and gives 2.",
+                        "notes: 3 rows alike");
+        cluster.call("diff", trial, "--ignore", "no").expect(0);
+    }
+
+    @Test
     void aNumberHidesNoOtherChangeInItsColumnOrItsStatement() {
         String sql = """
                 CREATE TEMP TABLE priced AS SELECT id, next_number('H', id) AS no, id * %1$d AS cents FROM range(1, 4) t(id);

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.api.Caller;
 import reckon.api.Differences;
+import reckon.api.Differences.ChangedSeries;
 import reckon.api.PipelineRequest;
 import reckon.api.Request;
 import reckon.api.Route;
@@ -29,6 +30,7 @@ import reckon.net.Sha256;
 import reckon.plan.Comparisons;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
+import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.TokenRole;
 import reckon.plan.Trials;
@@ -130,8 +132,28 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
                 .map(table -> TablePair.of(old.get(table), now.get(table), ignored))
                 .toList();
         String notice = before.isTrial() || after.isTrial() ? Trials.NOTICE : null;
+        List<ChangedSeries> series =
+                pairs.stream().anyMatch(TablePair::hidesDraws) ? changedSeries(before, after) : List.of();
         return Summary.pipeline(
-                new Summary.Heading(before.key(), after.key(), notice, Lists.map(pairs, TablePair::shape)), pairs);
+                new Summary.Heading(before.key(), after.key(), notice, Lists.map(pairs, TablePair::shape), series),
+                pairs);
+    }
+
+    private static List<ChangedSeries> changedSeries(Run before, Run after) {
+        return Stream.of(before, after)
+                .flatMap(run -> run.result().drawn().keySet().stream())
+                .distinct()
+                .sorted()
+                .map(series -> new ChangedSeries(series, countOf(before, series), countOf(after, series)))
+                .filter(series -> series.before() != series.after())
+                .limit(Summary.SHOWN_ROWS)
+                .toList();
+    }
+
+    private static long countOf(Run run, String series) {
+        return Optional.ofNullable(run.result().drawn().get(series))
+                .map(Receipt.Numbers::count)
+                .orElse(0L);
     }
 
     private Optional<SortedMap<String, SortedMap<String, String>>> drawnBy(Run run) {

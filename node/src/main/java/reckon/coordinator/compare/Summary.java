@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.api.Differences;
+import reckon.api.Differences.ChangedSeries;
 import reckon.api.Differences.Row;
 import reckon.api.Differences.Shape;
 import reckon.api.Differences.Table;
@@ -29,12 +30,18 @@ import reckon.warehouse.Warehouse;
  * that a caller is told: the heading, each table's counts, and its first rows as text.
  */
 final class Summary {
-    private static final int SHOWN_ROWS = 20;
+    static final int SHOWN_ROWS = 20;
     private static final int SHOWN_CHARACTERS = 200;
     private static final String TABLE = "_summary";
     private static final String DIFFERENCE = "_difference";
 
-    record Heading(String before, String after, @Nullable String notice, List<Shape> shapes) {}
+    record Heading(
+            String before, String after, @Nullable String notice, List<Shape> shapes, List<ChangedSeries> series) {
+        Heading {
+            // A comparison by a release before 0.14.0 has none.
+            series = Objects.requireNonNullElse(series, List.of());
+        }
+    }
 
     /** One text of the last table. A table's counts have the place 0, and the heading has the table -1. */
     private record Cell(
@@ -93,11 +100,12 @@ final class Summary {
                 comparison.key(),
                 heading.before(),
                 heading.after(),
-                tables.stream().noneMatch(Table::differs),
+                heading.series().isEmpty() && tables.stream().noneMatch(Table::differs),
                 heading.notice(),
                 Optional.ofNullable(comparison.terms().trial())
                         .map(Terms.Trial::output)
                         .orElseThrow(),
+                heading.series(),
                 tables);
     }
 

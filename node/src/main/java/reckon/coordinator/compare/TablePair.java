@@ -17,8 +17,9 @@ import reckon.sql.script.FileReads;
  * A table as two runs have it.
  *
  * @param rows a query for the compared columns of both, and then -1 or 1 for the run. Empty if there are no such columns.
+ * @param hidesDraws whether a column is left out for its drawn values, and not on the caller's word
  */
-record TablePair(Shape shape, String rows) {
+record TablePair(Shape shape, String rows, boolean hidesDraws) {
     /** At least one side is there. */
     static TablePair of(@Nullable Side before, @Nullable Side after, List<String> ignored) {
         if (before != null && after != null) {
@@ -32,13 +33,15 @@ record TablePair(Shape shape, String rows) {
                         List.of(),
                         List.of(),
                         List.of()),
-                "");
+                "",
+                false);
     }
 
     private static TablePair ofBoth(Side before, Side after, List<String> ignored) {
         Shape shape = new Shape(
                 after.name(), before.rows(), after.rows(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         List<String> values = new ArrayList<>();
+        boolean hidesDraws = false;
         for (String key : Lists.distinct(
                 Lists.join(after.fields().keySet(), before.fields().keySet()))) {
             Field old = before.fields().get(key);
@@ -52,6 +55,7 @@ record TablePair(Shape shape, String rows) {
                 shape.changedColumns().add(new ChangedColumn(field.name(), typeOf(old), typeOf(now)));
             }
             if (old != null && now != null && old.isDrawnLike(now)) {
+                hidesDraws = true;
                 shape.leftOut().add(field.name());
                 if (old.mayLackDraws() || now.mayLackDraws()) {
                     for (String outline : outlinesOf(field.type())) {
@@ -66,7 +70,9 @@ record TablePair(Shape shape, String rows) {
             }
         }
         return new TablePair(
-                shape, values.isEmpty() ? "" : select(values, -1, before) + " UNION ALL " + select(values, 1, after));
+                shape,
+                values.isEmpty() ? "" : select(values, -1, before) + " UNION ALL " + select(values, 1, after),
+                hidesDraws);
     }
 
     /** What is left of a column without its drawn values: whether a row has any, and how many. */
