@@ -72,7 +72,7 @@ public final class Metrics {
                         .count());
         gauges(
                 "series_last",
-                "The last number of a committed run, as the warehouse has recorded it",
+                "The last number that was published or passed over",
                 "series",
                 status.series().entrySet(),
                 Map.Entry::getKey,
