@@ -28,4 +28,20 @@ class ColumnOrderTest {
                 FROM (FROM read_parquet('published/$own-night-*/swapped/*.parquet') UNION ALL SELECT 100, 19, 3)""";
         assertThat(RunningCluster.table(office.publish("month", sums), "total")).containsExactly("400");
     }
+
+    @Test
+    void declaredColumnsKeepTheirPlacesAfterTheFirstNight() {
+        String night = """
+                CREATE TABLE lines AS SELECT 19 AS tax, 100 AS net, %1$d AS night;
+                CREATE TABLE total AS SELECT sum(net)::INT, sum(tax)::INT FROM (
+                    FROM read_parquet('published/$own-*/lines/*.parquet', columns = {Net: 'INT', tax: 'INT', night: 'INT'})
+                    UNION ALL SELECT 100, 19, %1$d)""";
+        assertThat(RunningCluster.table(office.publish("first", night.formatted(1)), "total"))
+                .containsExactly("100,19");
+        assertThat(RunningCluster.table(office.publish("second", night.formatted(2)), "total"))
+                .containsExactly("200,38");
+        String partly = """
+                CREATE TABLE copy AS FROM read_parquet('published/$own-first/lines/*.parquet', columns = {net: 'INT'})""";
+        assertThat(RunningCluster.table(office.publish("partly", partly), "copy")).containsExactly("19,100,1");
+    }
 }

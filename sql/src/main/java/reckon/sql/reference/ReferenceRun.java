@@ -1,5 +1,6 @@
 package reckon.sql.reference;
 
+import reckon.sql.DeclaredOrder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,8 +172,9 @@ public record ReferenceRun(
         String option = options.getOrDefault("filename", "false");
         boolean hasFilename = !option.equals("false") && !option.equals("0");
         String column = option.startsWith("'") ? Sql.identifier(String.valueOf(session.evaluate(option))) : "filename";
+        String shape = "SELECT unnest(json_transform('{}', to_json(" + declared + ")))";
         if (declared != null && session.column("FROM glob(" + paths + ")").isEmpty()) {
-            return "(SELECT unnest(json_transform('{}', to_json(" + declared + ")))"
+            return "(" + shape
                     + (hasFilename ? ", '' AS " + column : "") + " LIMIT 0)";
         }
         String call = (spec.format() == SourceSpec.Format.PARQUET ? "read_parquet(" : "read_csv(") + paths
@@ -180,12 +182,20 @@ public record ReferenceRun(
                         .map(each -> ", " + Sql.identifier(each.getKey()) + " = " + each.getValue())
                         .collect(Collectors.joining())
                 + ")";
+        if (declared != null) {
+            List<String> names = DeclaredOrder.of(columnsOf(session, "FROM " + call), name -> name, columnsOf(session, shape));
+            call = "(SELECT " + Sql.commas(names, Sql::identifier) + " FROM " + call + ")";
+        }
         if (!hasFilename) {
             return call;
         }
         String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
         return "(SELECT * REPLACE (" + prefix + " || " + column + "[length(" + Sql.literal(root) + ") + 1:] AS "
                 + column + ") FROM " + call + ")";
+    }
+
+    private static List<String> columnsOf(Session session, String query) {
+        return session.column("SELECT column_name FROM (DESCRIBE " + query + ")").stream().map(String::valueOf).toList();
     }
 
     private static List<String> write(Session session, Path out) throws IOException {

@@ -56,6 +56,15 @@ class ReferenceRunTest {
     }
 
     @Test
+    void earlierRunsHaveTheirColumnsInTheDeclaredOrder() {
+        run("warehouse/first", "CREATE TABLE t AS SELECT 19 AS tax, 100 AS net");
+        Path read = run("second", """
+                CREATE TABLE t(a, b) AS FROM read_parquet('published/*/t/*.parquet', columns = {net: 'INT', tax: 'INT'})""");
+        assertThat(OutputComparison.of(run("expected", "CREATE TABLE t(a, b) AS SELECT 100, 19"), read).differences())
+                .isEmpty();
+    }
+
+    @Test
     void aFailedCheckNamesItsLineAndWritesNothing() {
         assertThatThrownBy(() ->
                         run("out", "CREATE TABLE t AS FROM 'in.csv';\nSELECT error('v is ' || v) FROM t WHERE v > 2"))

@@ -1,5 +1,7 @@
 package reckon.input.catalog;
 
+import reckon.sql.DeclaredOrder;
+import reckon.plan.Lists;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
@@ -104,7 +106,8 @@ final class SharedFields {
                     .forEach(declared -> retype(fields, declared));
         }
         options.fields("hive_types").forEach(declared -> retype(fields, declared));
-        return List.copyOf(fields.values());
+        return DeclaredOrder.of(
+                List.copyOf(fields.values()), Source.Field::name, Lists.map(options.fields("columns"), Source.Field::name));
     }
 
     /** Before its first run a table has no file, so its reader says which columns it will have. */
