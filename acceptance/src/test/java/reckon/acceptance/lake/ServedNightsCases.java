@@ -1,5 +1,6 @@
 package reckon.acceptance.lake;
 
+import reckon.acceptance.known.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.acceptance.lake.LakeTest.LAKE;
@@ -74,6 +75,21 @@ abstract class ServedNightsCases {
         assertThat(readers.spark("FROM %s.`%s`.`%s`".formatted(catalog, namespace, table)))
                 .isEqualTo(rows);
         assertThat(readers.pyiceberg(catalog, namespace + "." + table, "true")).isEqualTo(rows);
+    }
+
+    /** The two reads stand for one query, which loads its tables one after the other. */
+    @Test
+    void tablesThatAreLoadedAroundANightAgree() {
+        String night = "CREATE TABLE heads AS SELECT %1$d AS n; CREATE TABLE lines AS SELECT %1$d AS n";
+        LAKE.folder.publish("half-1", night.formatted(1));
+        LAKE.folder.call("namespace", "create", "halves", "half-*").expect(0);
+        String pinned = readers.call("pinned", "folder", "halves").getFirst();
+        List<String> heads = readers.pyiceberg("folder", "halves.heads", "true");
+        LAKE.folder.publish("half-2", night.formatted(2));
+
+        assertThat(readers.pyiceberg("folder", pinned + ".lines", "true")).isEqualTo(heads);
+        List<String> lines = readers.pyiceberg("folder", "halves.lines", "true");
+        ExpectedToFail.because("no request says which query it belongs to", () -> assertThat(lines).isEqualTo(heads));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import org.apache.iceberg.MetadataColumns;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 
 import java.util.ArrayList;
@@ -97,6 +98,12 @@ final class Fields {
                     .anyMatch(column -> History.fold(column.name).equals(RUN_KEY.name()))) {
                 throw RefusedTable.of(
                         RUN_KEY.name(), row.run, "has the name of the column that the catalog adds", "Rename it");
+            }
+            for (Use column : childrenOf(row)) {
+                if (MetadataColumns.isMetadataColumn(column.name)) {
+                    throw RefusedTable.of(
+                            column.name, row.run, "has a name that Iceberg reserves, on which Spark fails", "Rename it");
+                }
             }
         }
         try {
