@@ -1,6 +1,5 @@
 package reckon.acceptance.lake;
 
-import reckon.acceptance.known.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.acceptance.lake.LakeTest.LAKE;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Installation;
 
 /** What Spark and pyiceberg read through the catalog is compared with the files of the runs that should be there. */
@@ -89,7 +89,9 @@ abstract class ServedNightsCases {
 
         assertThat(readers.pyiceberg("folder", pinned + ".lines", "true")).isEqualTo(heads);
         List<String> lines = readers.pyiceberg("folder", "halves.lines", "true");
-        ExpectedToFail.because("no request says which query it belongs to", () -> assertThat(lines).isEqualTo(heads));
+        ExpectedToFail.because(
+                "no request says which query it belongs to",
+                () -> assertThat(lines).isEqualTo(heads));
     }
 
     @Test

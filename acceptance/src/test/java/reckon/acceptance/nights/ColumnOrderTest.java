@@ -42,6 +42,7 @@ class ColumnOrderTest {
                 .containsExactly("200,38");
         String partly = """
                 CREATE TABLE copy AS FROM read_parquet('published/$own-first/lines/*.parquet', columns = {net: 'INT'})""";
-        assertThat(RunningCluster.table(office.publish("partly", partly), "copy")).containsExactly("19,100,1");
+        assertThat(RunningCluster.table(office.publish("partly", partly), "copy"))
+                .containsExactly("19,100,1");
     }
 }

@@ -1,6 +1,5 @@
 package reckon.iceberg.catalog;
 
-import org.apache.iceberg.MetadataColumns;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.mapping.MappedField;
@@ -102,7 +102,10 @@ final class Fields {
             for (Use column : childrenOf(row)) {
                 if (MetadataColumns.isMetadataColumn(column.name)) {
                     throw RefusedTable.of(
-                            column.name, row.run, "has a name that Iceberg reserves, on which Spark fails", "Rename it");
+                            column.name,
+                            row.run,
+                            "has a name that Iceberg reserves, on which Spark fails",
+                            "Rename it");
                 }
             }
         }

@@ -1,6 +1,5 @@
 package reckon.sql.reference;
 
-import reckon.sql.DeclaredOrder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import reckon.plan.SourceSpec;
 import reckon.plan.index.Histories;
 import reckon.plan.index.Violation;
 import reckon.sql.Databases;
+import reckon.sql.DeclaredOrder;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
@@ -174,8 +174,7 @@ public record ReferenceRun(
         String column = option.startsWith("'") ? Sql.identifier(String.valueOf(session.evaluate(option))) : "filename";
         String shape = "SELECT unnest(json_transform('{}', to_json(" + declared + ")))";
         if (declared != null && session.column("FROM glob(" + paths + ")").isEmpty()) {
-            return "(" + shape
-                    + (hasFilename ? ", '' AS " + column : "") + " LIMIT 0)";
+            return "(" + shape + (hasFilename ? ", '' AS " + column : "") + " LIMIT 0)";
         }
         String call = (spec.format() == SourceSpec.Format.PARQUET ? "read_parquet(" : "read_csv(") + paths
                 + options.entrySet().stream()
@@ -183,7 +182,8 @@ public record ReferenceRun(
                         .collect(Collectors.joining())
                 + ")";
         if (declared != null) {
-            List<String> names = DeclaredOrder.of(columnsOf(session, "FROM " + call), name -> name, columnsOf(session, shape));
+            List<String> names =
+                    DeclaredOrder.of(columnsOf(session, "FROM " + call), name -> name, columnsOf(session, shape));
             call = "(SELECT " + Sql.commas(names, Sql::identifier) + " FROM " + call + ")";
         }
         if (!hasFilename) {
@@ -195,7 +195,9 @@ public record ReferenceRun(
     }
 
     private static List<String> columnsOf(Session session, String query) {
-        return session.column("SELECT column_name FROM (DESCRIBE " + query + ")").stream().map(String::valueOf).toList();
+        return session.column("SELECT column_name FROM (DESCRIBE " + query + ")").stream()
+                .map(String::valueOf)
+                .toList();
     }
 
     private static List<String> write(Session session, Path out) throws IOException {

@@ -60,7 +60,8 @@ class ReferenceRunTest {
         run("warehouse/first", "CREATE TABLE t AS SELECT 19 AS tax, 100 AS net");
         Path read = run("second", """
                 CREATE TABLE t(a, b) AS FROM read_parquet('published/*/t/*.parquet', columns = {net: 'INT', tax: 'INT'})""");
-        assertThat(OutputComparison.of(run("expected", "CREATE TABLE t(a, b) AS SELECT 100, 19"), read).differences())
+        assertThat(OutputComparison.of(run("expected", "CREATE TABLE t(a, b) AS SELECT 100, 19"), read)
+                        .differences())
                 .isEmpty();
     }
 

@@ -1,7 +1,5 @@
 package reckon.input.catalog;
 
-import reckon.sql.DeclaredOrder;
-import reckon.plan.Lists;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
@@ -21,11 +19,13 @@ import reckon.input.site.InputSite.Survey;
 import reckon.input.site.Layout;
 import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
+import reckon.sql.DeclaredOrder;
 import reckon.sql.PublishedTypes;
 
 /**
@@ -107,7 +107,9 @@ final class SharedFields {
         }
         options.fields("hive_types").forEach(declared -> retype(fields, declared));
         return DeclaredOrder.of(
-                List.copyOf(fields.values()), Source.Field::name, Lists.map(options.fields("columns"), Source.Field::name));
+                List.copyOf(fields.values()),
+                Source.Field::name,
+                Lists.map(options.fields("columns"), Source.Field::name));
     }
 
     /** Before its first run a table has no file, so its reader says which columns it will have. */
