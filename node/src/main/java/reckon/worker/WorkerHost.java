@@ -212,7 +212,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
     public void onMessage(String from, Object message, List<byte[]> payloads) {
         switch (message) {
             case PeerMessage.Blocks blocks -> storeAndDeliver(blocks, payloads);
-            case GateMessage.Welcome welcome -> gate.onWelcome(welcome);
+            case GateMessage.Welcome welcome ->
+                onCore(_ -> {
+                    if (core.mayFollow(welcome.invite())) {
+                        gate.onWelcome(welcome);
+                    }
+                });
             case PeerMessage.Ack ack -> {
                 gauges.acknowledged(ack.run(), ack.sequence());
                 onCore(now -> core.receive(ack, List.of(), now));

@@ -1,5 +1,7 @@
 package reckon.exchange;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,12 +27,20 @@ final class Probes {
 
     private final Map<String, Target> targets = new LinkedHashMap<>();
 
+    /** What those that answered call themselves, which need not be an address that leads there. */
+    private final Set<String> ownNames = new HashSet<>();
+
+    boolean knows(String coordinator) {
+        return targets.containsKey(coordinator) || ownNames.contains(coordinator);
+    }
+
     /** None is ever forgotten, since the sender may itself be behind. */
     void learn(List<String> coordinators) {
         coordinators.forEach(coordinator -> targets.putIfAbsent(coordinator, new Target()));
     }
 
     void answered(String coordinator) {
+        ownNames.add(coordinator);
         settled(coordinator);
         Target target = targets.get(coordinator);
         if (target != null) {

@@ -123,6 +123,10 @@ final class Session {
         }
     }
 
+    boolean knows(String coordinator) {
+        return probes.knows(coordinator);
+    }
+
     void learn(Message.Coordinators answer) {
         probes.learn(answer.addresses());
         probes.answered(answer.from());

@@ -64,6 +64,14 @@ public final class WorkerCore {
         this.hangs = new Hangs(session, effects);
     }
 
+    /**
+     * Whether it comes from a coordinator that this worker was given, or has heard of from those. The leader of a ledger
+     * that has been replaced may still run, and invite the addresses in its runs' rosters with a higher term.
+     */
+    public boolean mayFollow(Message.Invite invite) {
+        return session.knows(invite.leader());
+    }
+
     /** @param pages the payloads of {@link PeerMessage.Blocks}, stored; the core owns them from now on */
     public void receive(Message message, List<Page> pages, long nowMillis) {
         session.setClock(nowMillis);
@@ -71,7 +79,7 @@ public final class WorkerCore {
             case Message.Probe _, Message.Stranded _, Message.FromWorker _ -> {}
             case Message.Coordinators members -> session.learn(members);
             case Message.Invite invite -> {
-                if (session.accept(invite)) {
+                if (mayFollow(invite) && session.accept(invite)) {
                     openSession();
                 }
             }

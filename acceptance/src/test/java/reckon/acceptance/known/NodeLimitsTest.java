@@ -94,21 +94,4 @@ class NodeLimitsTest {
                 .map(word -> Long.parseLong(word.replaceAll("\\D", "")));
     }
 
-    @Test
-    void aWorkerFollowsOnlyItsOwnCoordinators() {
-        List<Object> addressed = new ArrayList<>();
-        var effects = (WorkerEffects) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {WorkerEffects.class},
-                (_, _, arguments) -> addressed.add(arguments[0]));
-        var worker = new WorkerCore(new WorkerInfo("w", "m", "m:1", 1, 1, 0, 0, ""), List.of("new:1"), 0, effects);
-        var pace = new Order.Pulse(100, 1_000);
-
-        worker.receive(new Message.Invite("new:1", 1, 1, pace), List.of(), 1);
-        assertThat(addressed).contains("new:1");
-        worker.receive(new Message.Invite("old:1", 9, 1, pace), List.of(), 2);
-
-        ExpectedToFail.because(
-                "it follows the highest term", () -> assertThat(addressed).doesNotContain("old:1"));
-    }
 }
