@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +36,25 @@ final class Heirs {
         if (last != null && stands && run.now - last.atMillis() < ORDER_AGAIN_MILLIS) {
             return;
         }
-        Member heir = last != null && stands ? last.heir() : next(task, candidates, isWelcome);
+        Member heir = last != null && stands ? last.heir() : choose(task, candidates, isWelcome);
         if (heir != null) {
             ordered.put(held, new Ordered(heir, run.now));
             run.members.send(holder.member(), new Order.HandOver(run.name, holder.attempt(), heir.address));
         }
+    }
+
+    /** A zone in which no copy stays comes first. */
+    private @Nullable Member choose(Task task, List<Member> candidates, Predicate<Member> isWelcome) {
+        List<String> zones = task.holders.stream()
+                .map(Task.Holder::member)
+                .filter(member -> !member.draining)
+                .map(member -> member.info.zone())
+                .filter(Objects::nonNull)
+                .toList();
+        Member elsewhere = zones.isEmpty()
+                ? null
+                : next(task, candidates, isWelcome.and(heir -> !zones.contains(heir.info.zone())));
+        return elsewhere != null ? elsewhere : next(task, candidates, isWelcome);
     }
 
     private @Nullable Member next(Task task, List<Member> candidates, Predicate<Member> isWelcome) {
