@@ -10,4 +10,5 @@
 
 **Test.** Two tests in `StandstillTest`.
 
-A run on a dead store is still kept alive by other runs that hold all slots for over 65 s at a time, or by a new leader whose first tries of its tasks take longer than that.
+Later, a long wait for slots came to stop the hour, where it had started it again (`StandstillTest.aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlots`). Letting it run on
+would fail a queued run for one throttled try. The ledger notes only one time, so a new leader still counts from the last such wait (`CostlyFaultsTest`).

@@ -104,13 +104,14 @@ class CostlyFaultsTest {
     }
 
     @Test
-    void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlots() {
+    void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlotsAndTheLeaderChanges() {
         var plan = new PlanBuilder();
         plan.stage(1, 0.5);
         var other = new PlanBuilder();
         other.stage(1, 500);
         Scenario night = new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1)
-                .at(2_000, s -> s.simulation.submit(other.build(), false));
+                .at(2_000, s -> s.simulation.submit(other.build(), false))
+                .at(3_000, s -> s.faults.kill(s.leader(), 1));
         List<String> runs = new ArrayList<>();
         night.simulation.taskFailure = job -> {
             runs.add(job.run());
@@ -124,7 +125,7 @@ class CostlyFaultsTest {
 
         assertThat(night.simulation.finish(4_000)).isTrue();
         ExpectedToFail.because(
-                "its wait for a slot starts the hour again",
+                "a new leader counts the hour from its last wait for a slot",
                 () -> assertThat(hasEnded).isTrue());
     }
 }

@@ -43,6 +43,7 @@ final class RunDriver {
     private final LateCopies lateCopies;
     private final Standstill standstill;
     private long unhinderedMillis;
+    private long lookedMillis;
     private final Order.Begin begin;
     private final long begunMillis;
     /** The workers of the roster whose inventory a new leader still lacks. */
@@ -310,20 +311,21 @@ final class RunDriver {
     }
 
     /**
-     * Computing is progress, but not the first tries under a leader, who cannot know yet that a store is down. So is a long
-     * wait for other runs' slots. A short one may be for their tries at that store.
+     * Computing is progress, but not the first tries under a leader, who cannot know yet that a store is down. A long
+     * wait for other runs' slots does not count. A short one may be for their tries at that store.
      */
     private void failAtStandstill() {
         if (!waitsForOthersSlots()) {
             unhinderedMillis = run.now;
         }
-        long sinceMillis =
-                run.live.stream().anyMatch(this::computes) ? begunMillis : Math.max(begunMillis, unhinderedMillis);
-        if (run.now - sinceMillis > LONGER_THAN_A_TRY_MILLIS) {
+        if (run.now - begunMillis > LONGER_THAN_A_TRY_MILLIS && run.live.stream().anyMatch(this::computes)) {
             standstill.moved(run.now);
+        } else if (run.now - Math.max(begunMillis, unhinderedMillis) > LONGER_THAN_A_TRY_MILLIS) {
+            standstill.waitedForSlots(run.now - lookedMillis, run.now);
         } else if (standstill.isTooLong(run.now)) {
             recovery.giveUp(Standstill.gaveUp(waitingFor()));
         }
+        lookedMillis = run.now;
     }
 
     private boolean waitsForOthersSlots() {

@@ -10,16 +10,25 @@ public final class Standstill {
     public static final Duration LIMIT = Duration.ofHours(1);
 
     private final boolean hasDeadline;
-    private final long begunMillis;
     private long movedMillis;
+
+    /** From when the hour counts. */
+    private long sinceMillis;
 
     public Standstill(boolean hasDeadline, long nowMillis) {
         this.hasDeadline = hasDeadline;
-        this.begunMillis = nowMillis;
+        this.sinceMillis = nowMillis;
     }
 
     void moved(long nowMillis) {
         movedMillis = nowMillis;
+        sinceMillis = nowMillis;
+    }
+
+    /** The hour stops while other runs have the slots. It does not begin again, or they could keep a doomed run for ever. */
+    void waitedForSlots(long millis, long nowMillis) {
+        movedMillis = nowMillis;
+        sinceMillis = Math.min(nowMillis, sinceMillis + millis);
     }
 
     long movedMillis() {
@@ -27,7 +36,7 @@ public final class Standstill {
     }
 
     public boolean isTooLong(long nowMillis) {
-        return !hasDeadline && nowMillis - Math.max(begunMillis, movedMillis) > LIMIT.toMillis();
+        return !hasDeadline && nowMillis - sinceMillis > LIMIT.toMillis();
     }
 
     /** The error of a run that has stood still for too long. */

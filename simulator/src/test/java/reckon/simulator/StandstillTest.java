@@ -1,5 +1,7 @@
 package reckon.simulator;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -59,5 +61,26 @@ class StandstillTest {
         night.simulation.taskFailure = _ -> new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown");
 
         assertThat(night.runFor(4_000).run.failures).singleElement().asString().contains("gave up after an hour");
+    }
+
+    @Test
+    void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlots() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 0.5);
+        var other = new PlanBuilder();
+        other.stage(1, 500);
+        Scenario night = new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1)
+                .at(2_000, s -> s.simulation.submit(other.build(), false));
+        List<String> runs = new ArrayList<>();
+        night.simulation.taskFailure = job -> {
+            runs.add(job.run());
+            return job.run().equals(runs.getFirst())
+                    ? new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown")
+                    : null;
+        };
+        night.simulation.submit(night.plan, true);
+
+
+        assertThat(night.simulation.finish(4_500)).isTrue();
     }
 }
