@@ -48,7 +48,7 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | H8 | Fixed: PassingFaultsTest |
 | H9 | Fixed: `IndexUpkeepTest.aNightStartsAgainWithTheClaimsThatAreAdoptedWhileItRuns`. A first indexed run behind an unindexed one is refused on purpose, with the command to run |
 | H10 | Fixed with a deadline: PassingFaultsTest. Open for a submission without one: PatienceTest, [one-patience](one-patience.md) |
-| H11 | Fixed: StandstillTest. Open on a dead store beside runs that fill all slots, and for a held submission: CostlyFaultsTest, [bug-tries-count-as-progress](bug-tries-count-as-progress.md) |
+| H11 | Fixed: StandstillTest. Open if the leader changes on a dead store beside runs that fill all slots, or while a submission is held: CostlyFaultsTest, [bug-tries-count-as-progress](bug-tries-count-as-progress.md) |
 | H12 | Fixed: `IndexUpkeepTest.anAdoptionThatWaitsHoldsUpNoOther` |
 | H13 | Fixed for a lost file: `NamespacesTest.metadataIsMadeAgainOnceOneOfItsFilesIsLost`. The lead of pyiceberg's filter on a narrower decimal was not tried. |
 | P1, P3, P8, P9 | Not attempted: speed or scale |

@@ -42,7 +42,8 @@ record OwnCopies(Work work, Vouchers vouchers) {
                 List<PinnedFile> files = Lists.map(
                         filesOf(stage, task), file -> sourceOf(stage).files().get(file));
                 if (!files.isEmpty() && files.stream().allMatch(isHere)) {
-                    offers.add(new Report.Offer(stage.id(), task, files.stream().anyMatch(Vouchers::isNeededFor)));
+                    boolean needsVoucher = files.stream().anyMatch(file -> Vouchers.isNeededFor(sourceOf(stage), file));
+                    offers.add(new Report.Offer(stage.id(), task, needsVoucher));
                 }
             }
         }

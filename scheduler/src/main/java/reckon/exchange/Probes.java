@@ -1,11 +1,11 @@
 package reckon.exchange;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The coordinators, and which of them to probe. One that owes an answer is asked less and less often: thousands of

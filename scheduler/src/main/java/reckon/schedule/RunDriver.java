@@ -318,7 +318,8 @@ final class RunDriver {
         if (!waitsForOthersSlots()) {
             unhinderedMillis = run.now;
         }
-        if (run.now - begunMillis > LONGER_THAN_A_TRY_MILLIS && run.live.stream().anyMatch(this::computes)) {
+        if (run.now - begunMillis > LONGER_THAN_A_TRY_MILLIS
+                && run.live.stream().anyMatch(this::computes)) {
             standstill.moved(run.now);
         } else if (run.now - Math.max(begunMillis, unhinderedMillis) > LONGER_THAN_A_TRY_MILLIS) {
             standstill.waitedForSlots(run.now - lookedMillis, run.now);

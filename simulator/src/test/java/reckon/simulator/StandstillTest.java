@@ -1,9 +1,9 @@
 package reckon.simulator;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import reckon.plan.ReckonException;
 
@@ -79,7 +79,6 @@ class StandstillTest {
                     : null;
         };
         night.simulation.submit(night.plan, true);
-
 
         assertThat(night.simulation.finish(4_500)).isTrue();
     }

@@ -1,15 +1,15 @@
 package reckon.simulator;
 
-import reckon.protocol.Report;
-import reckon.protocol.Order;
-import reckon.protocol.Message;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Edge.Mode;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.Report;
 import reckon.schedule.AttemptView;
 
 /** Every third machine is destroyed in the last stage of a run with durable edges. */
@@ -57,7 +57,7 @@ class ZonesTest {
             if (packet.message() instanceof Message.FromWorker message
                     && message.report() instanceof Report.Finished finished
                     && finished.replica() != null
- && !finished.replica().equals(message.from())) {
+                    && !finished.replica().equals(message.from())) {
                 ofReplicas.putIfAbsent(finished.result().attempt(), zones.get(finished.replica()));
             } else if (packet.message() instanceof Message.FromLeader message
                     && message.order() instanceof Order.HandOver order

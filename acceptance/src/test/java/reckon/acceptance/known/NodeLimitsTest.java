@@ -2,7 +2,6 @@ package reckon.acceptance.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.exchange.WorkerCore;
-import reckon.exchange.WorkerEffects;
 import reckon.local.LocalCluster;
-import reckon.protocol.Message;
-import reckon.protocol.Order;
-import reckon.protocol.WorkerInfo;
 import reckon.task.MemorySplit;
 
 /** What a node takes on beyond its limits. */
@@ -93,5 +87,4 @@ class NodeLimitsTest {
                 .filter(word -> word.matches("-Xmx\\d+" + unit))
                 .map(word -> Long.parseLong(word.replaceAll("\\D", "")));
     }
-
 }

@@ -103,6 +103,35 @@ class LateMachineTest {
         assertThat(RunningCluster.table(resultOf(run), "total")).containsExactly(FILES * 500_000 + " " + FILES);
     }
 
+    @Test
+    void largeFilesWhoseOnlyHolderIsLostUnreadAreTakenFromTheLateMachineIfTheyAreEqual() throws IOException {
+        Tool.MOUNTS.require();
+        for (String file : List.of("equal.parquet", "stale.parquet")) {
+            office.write(
+                    file,
+                    "SELECT if(i = 50000, '51.11', i % 9 || '-' || i) AS amount FROM range(100000) t(i)",
+                    "COMPRESSION uncompressed");
+        }
+        OwnDisks disks = new OwnDisks(folder, office.input, List.of(HOLDER, LATE));
+        RepeatedKeyTest.replace(disks.diskOf(LATE).resolve("stale.parquet"), "51.11", "51.99");
+        startWithABusyHolder(disks);
+        var equal = admit("equal", TOTAL.replace("events/*", "equal"), 1);
+        var stale = admit("stale", TOTAL.replace("events/*", "stale"), 1);
+
+        DifferingCopiesTest.kill(cluster, HOLDER);
+        cancel("busy");
+        start(LATE, disks);
+        assertThat(RunningCluster.table(resultOf(equal), "total")).containsExactly("100000 1");
+        Wait.until(
+                "the stale copy is passed over",
+                () -> stale.isDone()
+                        || scansOn(LATE, "stale")
+                                .anyMatch(scan -> scan.path(NOTE).asString().contains("differs from the pinned copy")));
+
+        start(HOLDER, disks);
+        assertThat(RunningCluster.table(resultOf(stale), "total")).containsExactly("100000 1");
+    }
+
     /** The late copy of the CSV file was taken while its writer stalled. */
     @Test
     void aRunEndsWithoutItsOnlyHolderUnlessAFileMayHaveGrownThere() throws IOException {

@@ -17,10 +17,12 @@ import reckon.coordinator.Majority;
 import reckon.coordinator.admission.EarlierInput;
 import reckon.coordinator.admission.Holds;
 import reckon.coordinator.checks.WorkerReads;
+import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Disputes;
+import reckon.input.catalog.EarlyVouchers;
 import reckon.input.catalog.InputFiles;
 import reckon.input.site.InputSite;
 import reckon.input.site.LocalSite;
@@ -120,7 +122,7 @@ public final class ClusterPlanning {
                     published,
                     cluster,
                     laps,
-                    planning -> work.apply(measured(planning, now)));
+                    planning -> work.apply(measured(vouched(planning, input, scheduler), now)));
         } finally {
             turn.release();
         }
@@ -137,6 +139,16 @@ public final class ClusterPlanning {
                         .mapToLong(worker -> MemorySplit.plannedBytesPerSlot(worker.memoryBytes(), worker.slots()))
                         .min()
                         .orElseThrow());
+    }
+
+    /** A machine may have been away before the survey, or have gone during it. */
+    private Planning vouched(Planning planning, InputFiles input, SchedulerHost scheduler) {
+        KnownMachines known = new KnownMachines(majority, scheduler);
+        if (input.machines().isEmpty()
+                || !(known.isOneMissingFrom(input.machines().keySet()) || known.isOneAway())) {
+            return planning;
+        }
+        return new Planning(EarlyVouchers.addTo(planning.pipeline(), input), planning.statistics(), planning.options());
     }
 
     private Planning measured(Planning planning, Instant now) {

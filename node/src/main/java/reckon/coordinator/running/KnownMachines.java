@@ -46,8 +46,11 @@ public record KnownMachines(Majority majority, SchedulerHost scheduler) {
     }
 
     public boolean isOneAway() {
+        return isOneMissingFrom(upAmong(scheduler.workers()));
+    }
+
+    public boolean isOneMissingFrom(Set<String> up) {
         List<WorkerView> workers = scheduler.workers();
-        Set<String> up = upAmong(workers);
         return !up.containsAll(recent().keySet())
                 || workers.stream().anyMatch(view -> !up.contains(view.worker().machine()));
     }

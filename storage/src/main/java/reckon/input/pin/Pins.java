@@ -24,6 +24,7 @@ import reckon.plan.Json;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
+import reckon.plan.night.FileRead;
 import reckon.sql.Sql;
 
 /** Keeps what readers need in {@link Source#dialect}. A task decodes only what concerns its own files. */
@@ -38,6 +39,9 @@ public final class Pins {
 
     /** For a file whose copy here was vouched for, the time that this copy had then. */
     private static final String VOUCHED = "vouched.";
+
+    /** By path, a reading of all of a pinned copy, where admission has taken one. */
+    private static final String VOUCHER = "voucher.";
 
     /** For each published file, the checksum of its manifest, or blanks if that has none. */
     private static final String CHECKSUMS = "checksums";
@@ -167,6 +171,18 @@ public final class Pins {
         SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
         times.forEach((file, time) -> dialect.put(VOUCHED + file, Long.toString(clamped(time))));
         return new Source(source.spec(), source.fields(), source.files(), dialect);
+    }
+
+    /** @param vouchers by path, each a {@link FileRead} as JSON */
+    public static Source withVouchers(Source source, Map<String, String> vouchers) {
+        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
+        vouchers.forEach((path, voucher) -> dialect.put(VOUCHER + path, voucher));
+        return new Source(source.spec(), source.fields(), source.files(), dialect);
+    }
+
+    public static Optional<FileRead> voucherOf(Source source, String path) {
+        return Optional.ofNullable(source.dialect().get(VOUCHER + path))
+                .map(json -> Json.TEXT.readValue(json, FileRead.class));
     }
 
     private List<Long> readableTimesOf(int file) {

@@ -1,5 +1,6 @@
 package reckon.input.scan;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,9 +65,10 @@ public final class Vouchers {
         store = Store.at(root, false);
     }
 
-    /** The fingerprint of a small file is a checksum of all of it. */
-    public static boolean isNeededFor(PinnedFile file) {
-        return file.bytes() > Fingerprint.WHOLE_BYTES;
+    /** The fingerprint of a small file is a checksum of all of it, and admission may have pinned a voucher. */
+    public static boolean isNeededFor(Source source, PinnedFile file) {
+        return file.bytes() > Fingerprint.WHOLE_BYTES
+                && Pins.voucherOf(source, file.path()).isEmpty();
     }
 
     /** Whether a file of that path and size lies here, and may be read. */
@@ -88,16 +90,20 @@ public final class Vouchers {
     }
 
     /** Throws {@link ReckonException.Kind#UNREADABLE} unless the copies here have the voucher's bytes. */
-    public Accepted accept(Source source, List<Integer> files, List<FileRead> voucher) {
+    public Accepted accept(Source source, List<Integer> files, List<FileRead> given) {
+        List<FileRead> voucher = new ArrayList<>(given);
         Pins pins = new Pins(Pins.withAnyCopy(source));
         Map<Integer, Long> times = new HashMap<>();
         Map<String, String> stamps = new HashMap<>();
         for (int file : files) {
             Pin pin = pins.get(file);
             String path = pin.file().path();
+            if (readsOf(path, given).isEmpty()) {
+                Pins.voucherOf(source, path).ifPresent(voucher::add);
+            }
             List<FileRead> vouched = readsOf(path, voucher);
             if (vouched.stream().anyMatch(read -> read.stamp().equals(FileRead.NO_STAMP))
-                    || (vouched.isEmpty() && isNeededFor(pin.file()))) {
+                    || (vouched.isEmpty() && isNeededFor(source, pin.file()))) {
                 throw unfit("No pinned copy of " + path + " has been read.");
             }
             boolean isEqual = reading(pin, open -> {

@@ -16,10 +16,12 @@ import reckon.input.csv.Unpacked;
 import reckon.input.pin.ETags;
 import reckon.input.pin.Fingerprint;
 import reckon.input.pin.ReadHash;
+import reckon.input.store.HashedFile;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Footer;
+import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.night.FileRead;
 
@@ -59,6 +61,9 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     public record Digest(String algorithm, long bytes) {
         /** In place of a hash's name: the {@link Fingerprint} of a Parquet file's footer. */
         public static final String FOOTER = "footer";
+
+        /** Likewise: a {@link FileRead} of all of it as JSON, or nothing if it changed meanwhile. */
+        public static final String VOUCHER = "voucher";
     }
 
     /**
@@ -146,12 +151,27 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     }
 
     private static String checksumOf(Store store, Store.Entry entry, Digest digest) {
+        if (digest.algorithm().equals(Digest.VOUCHER)) {
+            return voucherOf(store, entry);
+        }
         try (OpenFile file = store.open(entry)) {
             if (digest.algorithm().equals(Digest.FOOTER)) {
                 return Fingerprint.ofFooter(Footer.bytesOf(file)).text();
             }
             file.foresee(List.of(List.of(new ByteRange(0, file.size()))));
             return HexFormat.of().formatHex(file.digest(digest.algorithm(), 0, file.size()));
+        }
+    }
+
+    private static String voucherOf(Store store, Store.Entry entry) {
+        try (HashedFile file = new HashedFile(store, entry)) {
+            file.cover(new ByteRange(0, file.size()));
+            file.finishCover();
+            FileRead whole = file.soFar();
+            boolean isUnchanged = !whole.stamp().equals(FileRead.NO_STAMP)
+                    && file.modifiedMillis() == entry.modifiedMillis()
+                    && file.size() == entry.bytes();
+            return isUnchanged ? Json.TEXT.writeValueAsString(whole) : "";
         }
     }
 
