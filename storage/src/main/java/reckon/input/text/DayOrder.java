@@ -1,5 +1,6 @@
 package reckon.input.text;
 
+import java.util.List;
 import java.time.YearMonth;
 import java.util.Iterator;
 import java.util.regex.Matcher;
@@ -10,10 +11,18 @@ public enum DayOrder {
     UNKNOWN,
     DAY_FIRST,
     MONTH_FIRST,
-    /** Some dates show one order and some the other, so none can be trusted. */
+    /** The dates of a column fit both orders, or some fit each, so none can be trusted. */
     BOTH;
 
     private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)([-/.])(\\d\\d?)\\2(\\d{4})([ T].*)?");
+
+    /** The order in which a column is read. If it is mostly such dates and none shows the order, they may be in either. */
+    public static DayOrder ofColumn(List<String> texts) {
+        Matcher date = YEAR_LAST.matcher("");
+        List<String> dates = texts.stream().filter(text -> date.reset(text).matches() && !hasDots(date)).toList();
+        DayOrder shown = shownBy(dates.iterator());
+        return shown == UNKNOWN && !dates.isEmpty() && 2 * dates.size() >= texts.size() ? BOTH : shown;
+    }
 
     /** What the valid dates with a day above 12 show. */
     public static DayOrder shownBy(Iterator<String> texts) {

@@ -76,9 +76,13 @@ public final class TextType {
         return Optional.ofNullable(reader.apply(verbatim ? text : text.strip()));
     }
 
-    /** Whether a text that does not fit shows that others of its column may have been read with day and month swapped. */
+    /** Whether a text that does not fit may be sound, or shows that others of its column may have been misread. */
     public boolean castsDoubtOnOthers(String text) {
-        return hasDate() && TimeText.contradictsOrder(type, spelling, text);
+        return hasDate() ? TimeText.contradictsOrder(type, spelling, text) : hasDoubtfulPoint(text);
+    }
+
+    private boolean hasDoubtfulPoint(String text) {
+        return (type.isExact() || type.isFloatingPoint()) && spelling.doubt().holdsFor(type) && PointDoubt.mayBeGrouped(text);
     }
 
     private boolean hasDate() {
@@ -100,11 +104,11 @@ public final class TextType {
                                     ? "Give its format, as in dateformat = '%d/%m/%Y'"
                                     : "Give its format, as in timestampformat = '%d/%m/%Y %H:%M'");
         }
-        if (spelling.doubt().holdsFor(type) && !spelling.thousands().isEmpty() && PointDoubt.mayBeGrouped(text)) {
+        if (hasDoubtfulPoint(text) && !spelling.thousands().isEmpty()) {
             return Optional.of(
                     "Files with this one's delimiter mostly mark decimals so. Read it apart, or give delim if it means thousands");
         }
-        if (spelling.doubt().holdsFor(type) && PointDoubt.mayBeGrouped(text)) {
+        if (hasDoubtfulPoint(text)) {
             return Optional.of(
                     "Its point can mark thousands or decimals. Give thousands = '.' and decimal_separator = ',',"
                             + " or decimal_separator = '.'");
