@@ -10,4 +10,4 @@
 
 **Test.** `FolderPruningTest.theNightIsTheSameWithAnyFoldersThatAreRuledOut` and its neighbours; `LookAlikesTest.aFolderThatIsRuledOutTypesNoKey`.
 
-**Wrong guesses.** Two earlier fixes tried more examples, and kept the fallback.
+**Wrong guesses.** Two earlier fixes tried more examples, and kept the fallback. This fix was one too, and [0.14.0 undid it](bug-idle-depot-retypes-its-key.md) for the types of keys.

@@ -1,34 +1,31 @@
 # Which folders are a night's input
 
-**The problem.** A filter chooses the folders, its meaning depends on the types of the keys, and those come from the folders. Release 0.12.0 broke the circle with one example
-file, and read all folders whenever that did not work out. Testers found three ways in which another folder thus changed tonight's rows.
+**The problem.** A filter chooses the folders, its meaning depends on the types of the keys, and those come from the folders.
 
 | Option | Verdict |
 |---|---|
-| All folders type the keys, as in DuckDB | Every year must be listed, and tomorrow's `depot=K7` reorders tonight. |
+| One example file types the keys, and all folders are read if that does not work out (0.12.0) | Testers found three ways in which the fallback silently changed tonight's rows. More examples were tried twice. |
 | Undeclared keys are always text | It has no circle, but breaks `day > DATE ...` and `depot + 1` in existing pipelines. |
-| More examples, and the fallback | Tried twice. Each failure that remains is silent. |
-| A choice that confirms itself | Chosen. |
+| The chosen folders type the keys, in a choice that confirms itself (0.13.0) | A code then becomes a number whenever its lettered or padded siblings are idle, and `depot = '007'` bills depot 7. It needed three exceptions and a refusal, and a tester still found [a wrong bill](bug-idle-depot-retypes-its-key.md). |
+| Refuse where the chosen folders and all folders give other types | It stops the night whenever one depot has a holiday. |
+| **The names of all folders type the keys, as in DuckDB and 0.9.0** | Chosen. It deleted all those exceptions. |
 
-**The rule.** A folder is ruled out if none of its rows would pass, were it added to the chosen folders, with the types that the keys would then have. The search starts with no folder,
-so each is first judged by its own name. Then the choice is pinned, the pipeline is bound on it, and all folders are judged again, until nothing changes.
+**The rule.** A key's type comes from all its folders that hold a file, before any filter is looked at. So there is no circle, and leaving a folder out changes no key:
+a run has the same types with `--expect`, on workers' disks, and for undeclared CSV, where all folders are read.
 
-**Why other folders have no say.** The run is bound on the pinned files alone. A folder that is ruled out is judged, but is no part of another's judgement. The example lends only
-columns to the first round, which the last round replaces. With one key of numbers or dates, and texts, the end is unique: a text that passes as text is in every choice that confirms itself, and without one each value is
-judged in its own type. This is not shown for several keys that depend on each other; a search that goes round in a circle is refused, and asks for `hive_types`.
+**Tomorrow's `depot=K7` makes tonight's `10` sort before `9`.** That was listed as a bug, and is none: DuckDB 1.5.1 gives the same rows for the same files. No rule can avoid both it and the wrong bill.
+The folders `7` and `10` tonight and `K7` on another day are the same in both cases, and one pipeline means numbers and the other codes. Only `hive_types`, or a path that names the day, says which.
 
-**Where all folders are pinned anyway,** as with `--expect`, on workers' disks or beside a folder without a key, a last check compares each key that is read with the type that the passing
-folders give it. If they differ, the run is refused and asks for `hive_types`. Skipping the others instead would have left listed files unchecked. A repeat is spared that check.
+**A folder `day=tmp` with a file** makes `day` text. `day = '2027-01-04'` then still rules it out, and a repeat returns its result. `day = DATE '2027-01-04'` fails on it in a new run, as in DuckDB 1.5.1.
+So a repeat is refused too: nothing shows that those rows are not tonight's. A NULL folder changes no type and refuses no repeat; here DuckDB makes dates text, and Reckon never has.
 
-**Two things are still taken from other folders' names,** since the pure rule stopped ordinary nights.
+**Runs that exist already.** A queued run keeps the types of its first plan. A repeat, or a committed run that is made again, takes the types of its own files if its SQL no longer binds on those of all folders.
 
-- `month=10` stays text beside `month=09`. Otherwise a published column would change its type each October, and a padded `day` on each tenth. The values have one width, so their order is the same, and the padded folder is always the earlier one.
-- A key by which folders are chosen is text if one of them with a file makes it so, as in DuckDB. The pure rule made `depot = '7'` a number, which joined the rates of `7` and `007`.
-  So a first `depot=K7` or `day=tmp` does change that key's type, and the independence above holds only for the columns and the keys further down.
+**The columns** still come from the chosen files alone. An example file lends them to find the filter. Then the choice is pinned, the pipeline is bound on it, and the folders are judged again, until nothing changes.
 
 **What is not pruned.** If no folder passes, all lend their columns. A column that the files store too rules out no folder: a row whose stored day contradicts its folder must fail the run,
 and pruning would drop it silently. Sources with `union_by_name`, `store_rejects`, several paths or undeclared CSV have all files as their input, as in DuckDB.
 
 **Promises.** The checks of files and the comparison on a repeat hold for a run's input, of which a folder that is ruled out is no part. To check it all the same would let tomorrow's half-written file refuse tonight.
 
-**Cost.** The filter is computed three times over the folders' names, and the pipeline is bound once more for each other typing that they have. A pipeline that fits no example has all files surveyed before it is refused.
+**Cost.** If a pipeline reads an undeclared key below the first level, each folder above that key is listed: 2,555 listings for seven years of days, 16 at once. No file of theirs is opened. `hive_types` spares that.

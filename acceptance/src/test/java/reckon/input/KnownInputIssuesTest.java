@@ -145,8 +145,9 @@ class KnownInputIssuesTest {
         }
     }
 
+    /** Both results are those of DuckDB 1.5.1. */
     @Test
-    void aFolderThatIsRuledOutTypesNoKeyOfUndeclaredCsv(@TempDir Path folder) throws IOException {
+    void onlyThePathKeepsAFolderFromTypingAKey(@TempDir Path folder) throws IOException {
         try (InProcess engine = new InProcess(folder)) {
             for (String place : List.of("day=4/depot=9", "day=4/depot=10", "day=5/depot=K7")) {
                 Files.writeString(
@@ -160,9 +161,7 @@ class KnownInputIssuesTest {
                             .output()
                     + "/t/*.parquet'");
             assertThat(first.apply("day=4")).containsExactly("9");
-            List<String> ofAll = first.apply("*");
-            ExpectedToFail.because(
-                    "all of its folders are the input", () -> assertThat(ofAll).containsExactly("9"));
+            assertThat(first.apply("*")).containsExactly("10");
         }
     }
 

@@ -31,7 +31,10 @@ public final class PinnedInput {
 
     private final Map<String, Source.PinnedFile> files;
 
+    private final List<Source> sources;
+
     public PinnedInput(List<Source> sources) {
+        this.sources = sources;
         files = InputRecord.pinnedFiles(sources);
         Map<String, List<Long>> times = PinnedCopies.tellingTimes(sources);
         files.forEach((path, file) ->
@@ -41,6 +44,7 @@ public final class PinnedInput {
     /** A copy that was not pinned may be stale. It stays a late one, which is compared before it is read. */
     void narrow(Catalog catalog) {
         catalog.keepTo(files.keySet());
+        catalog.keepKeyTypes(sources);
         Map<String, Set<String>> copies = new HashMap<>();
         files.forEach((path, file) -> file.holders()
                 .forEach(machine ->

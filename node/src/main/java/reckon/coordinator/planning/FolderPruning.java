@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import reckon.plan.Expr;
 import static reckon.coordinator.planning.FolderBindings.unlessRefused;
 
 import java.util.ArrayList;
@@ -67,41 +68,52 @@ public final class FolderPruning {
     public Pipeline bind(Binding binding, Function<SourceSpec, Source> pin) {
         FolderBindings bindings = new FolderBindings(binding, pin);
         List<Source> examples = fittingExamples(binding, pin, bindings);
-        Pipeline bound = bindings.on(
-                keyed.isEmpty()
-                        ? examples
-                        : Session.withEmptyDatabase(timeZone, session -> settle(examples, pin, session)));
-        for (int source = 0; source < bound.sources().size(); source++) {
-            requireOwnTypes(bound, source);
-        }
-        return bound;
+        Pipeline bound = bindings.on(settled(examples, pin, bindings));
+        return typesUnnamedKeys(bound) ? bindings.on(settled(Lists.map(keyed, each -> pin.apply(each.spec())), pin, bindings)) : bound;
     }
 
-    /** Chooses folders and pins them, until the choice stays as it is. */
-    private List<Source> settle(List<Source> examples, Function<SourceSpec, Source> pin, Session session) {
-        Set<Object> tried = new HashSet<>();
-        List<Optional<List<String>>> kept =
-                Lists.map(keyed, each -> each.choice().keptBeside(List.of(), examples, session));
-        while (tried.add(kept)) {
-            List<Source> sources = pinned(kept, pin, session);
-            if (!keyed.getFirst().choice().fits(sources)) {
-                return sources;
-            }
-            List<Optional<List<String>>> next = new ArrayList<>();
+    /** Whether it reads keys that it does not name, as with a star. Only keys that are read are worth a listing. */
+    private boolean typesUnnamedKeys(Pipeline bound) {
+        boolean any = false;
+        for (Keyed each : keyed) {
+            any |= FolderBindings.find(ReadFields.of(bound), each.spec())
+                    .map(read -> each.choice().type(Lists.map(KeyTypes.keysOf(read), Source.Field::name)))
+                    .orElse(false);
+        }
+        return any;
+    }
+
+    private List<Source> settled(List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings) {
+        return keyed.isEmpty()
+                ? examples
+                : Session.withEmptyDatabase(timeZone, session -> settle(examples, pin, bindings, session));
+    }
+
+    /** Chooses folders and pins them, until the choice stays as it is or the pipeline does not fit their columns. */
+    private List<Source> settle(List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings, Session session) {
+        List<Object> tried = new ArrayList<>();
+        List<Source> sources = examples;
+        while (bindings.tried(sources).isPresent()) {
+            List<Optional<List<String>>> kept = new ArrayList<>();
             for (int i = 0; i < keyed.size(); i++) {
-                next.add(keyed.get(i).choice().keptBeside(KeyFolders.withRowsOf(sources.get(i)), sources, session));
+                Expr filter = bindings.filterOf(keyed.get(i).spec(), sources).orElseThrow();
+                kept.add(keyed.get(i).choice().keptBy(new FolderFilter(filter, KeyTypes.keysOf(sources.get(i)), session)));
             }
-            if (next.equals(kept)) {
-                return sources;
+            if (!tried.isEmpty() && tried.getLast().equals(kept)) {
+                break;
             }
-            kept = next;
+            if (tried.contains(kept)) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "Which folders pass the filter depends on the columns of their files, which differ. Name the folders in the path, or give union_by_name = true to read them all.");
+            }
+            tried.add(kept);
+            sources = pinned(kept, pin);
         }
-        throw new ReckonException(
-                ReckonException.Kind.DATA,
-                "Which folders pass the filter depends on the types of their keys. Declare these with hive_types.");
+        return sources;
     }
 
-    private List<Source> pinned(List<Optional<List<String>>> kept, Function<SourceSpec, Source> pin, Session session) {
+    private List<Source> pinned(List<Optional<List<String>>> kept, Function<SourceSpec, Source> pin) {
         List<SourceSpec> specs = Lists.map(keyed, Keyed::spec);
         for (int i = 0; i < specs.size(); i++) {
             catalog.keepToFolders(specs.get(i), kept.get(i));
@@ -109,43 +121,14 @@ public final class FolderPruning {
         catalog.foresee(specs);
         // A source without a wanted row still needs columns.
         specs.stream().filter(catalog::findsNothing).forEach(spec -> catalog.keepToFolders(spec, Optional.empty()));
-        List<Source> detected = Lists.map(specs, pin);
-        for (int i = 0; i < specs.size(); i++) {
-            FolderChoice choice = keyed.get(i).choice();
-            Map<String, Type> types = choice.typesIn(detected, session);
-            if (!types.equals(choice.types.detectedIn(detected.get(i)))) {
-                catalog.typeKeys(choice.spec, types);
-            }
-        }
         return Lists.map(specs, pin);
-    }
-
-    /** Where folders that are ruled out have been pinned all the same, they must not have changed a type. */
-    private void requireOwnTypes(Pipeline bound, int index) {
-        Source source = bound.sources().get(index);
-        if (!KeyFolders.mayHave(source.spec()) || KeyTypes.keysOf(source).isEmpty()) {
-            return;
-        }
-        KeyTypes types = catalog.keyTypesOf(source.spec());
-        List<String> all = KeyFolders.withRowsOf(source);
-        if (types.telling(all).size() < 2 || !catalog.earlierInput().get().isEmpty()) {
-            return;
-        }
-        Map<String, Type> read = types.detectedIn(ReadFields.of(bound).get(index));
-        Session.withEmptyDatabase(timeZone, session -> {
-                    FolderFilter filter =
-                            new FolderFilter(new ScanFilters(bound).of(index), KeyTypes.keysOf(source), session);
-                    read.keySet().removeAll(filter.keysRead());
-                    return filter.passing(all);
-                })
-                .ifPresent(passing -> types.requireOwn(read, passing, all));
     }
 
     /** One for each source with folders to choose from. They are sought in the last folder, then in a few, then in all. */
     private List<Source> fittingExamples(Binding binding, Function<SourceSpec, Source> pin, FolderBindings bindings) {
         try {
             Pipeline bound = binding.bind(
-                    specs -> foresee(specs, bindings),
+                    this::foresee,
                     spec -> FolderBindings.find(Lists.map(keyed, Keyed::example), spec)
                             .orElseGet(() -> pin.apply(spec)));
             List<Source> first = Lists.map(keyed, Keyed::example);
@@ -157,6 +140,8 @@ public final class FolderPruning {
             }
             return fittingAmong(choice -> choice.folders.examples(), bindings)
                     .or(() -> fittingAmong(choice -> catalog.unlikeFilesOf(choice.spec).stream(), bindings))
+                    .or(() -> Optional.of(Lists.map(keyed, each -> each.choice().earlierExample().orElse(each.example())))
+                            .filter(earlier -> bindings.tried(earlier).isPresent()))
                     .orElseThrow(() -> e);
         }
     }
@@ -164,15 +149,10 @@ public final class FolderPruning {
     private Optional<List<Source>> fittingAmong(Function<FolderChoice, Stream<String>> paths, FolderBindings bindings) {
         Stream<List<Source>> guesses = Stream.of(List.of());
         for (Keyed own : keyed) {
-            KeyTypes types = own.choice().types;
             List<Source> examples = Lists.join(
                     List.of(own.example()),
                     readable(own.choice(), paths.apply(own.choice())).toList());
-            List<Source> readings = examples.stream()
-                    .flatMap(each -> types.readingsOf(types.detectedIn(each)).stream()
-                            .map(reading -> KeyTypes.retyped(each, types.detectedIn(each), reading)))
-                    .toList();
-            List<Source> unlike = Lists.map(Lists.grouped(readings, FolderBindings::columnsOf), List::getFirst);
+            List<Source> unlike = Lists.map(Lists.grouped(examples, FolderBindings::columnsOf), List::getFirst);
             guesses = guesses.flatMap(guess -> unlike.stream().map(each -> Lists.<Source>join(guess, List.of(each))));
         }
         return guesses.limit(MOST_GUESSES)
@@ -181,42 +161,41 @@ public final class FolderPruning {
     }
 
     private Stream<Source> readable(FolderChoice choice, Stream<String> paths) {
-        return paths.flatMap(path -> {
-            choice.types.see(List.of(KeyFolders.folderOf(path)));
-            return unlessRefused(() -> catalog.example(choice.spec, path)).stream();
-        });
+        return paths.flatMap(path -> unlessRefused(() -> catalog.example(choice.spec, path)).stream());
     }
 
-    private void foresee(List<SourceSpec> specs, FolderBindings bindings) {
+    private void foresee(List<SourceSpec> specs) {
         List<SourceSpec> possible = Lists.filter(
                 specs, spec -> !countsFiles && catalog.keyFoldersOf(spec).isPresent());
         catalog.foresee(Lists.filter(specs, spec -> !possible.contains(spec)));
-        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, spec -> unlessRefused(() -> look(spec, bindings)))
+        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, spec -> unlessRefused(() -> look(spec)))
                 .forEach(found -> found.flatMap(any -> any).ifPresent(keyed::add));
         List<SourceSpec> chosen = Lists.map(keyed, Keyed::spec);
         catalog.foresee(Lists.filter(possible, spec -> !chosen.contains(spec)));
     }
 
     /** Empty unless it has folders of a key that the pipeline names. */
-    private Optional<Keyed> look(SourceSpec spec, FolderBindings bindings) {
+    private Optional<Keyed> look(SourceSpec spec) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
-        if (folders.examples().findFirst().filter(this::hasNamedKey).isEmpty()) {
+        List<String> named = folders.examples().findFirst().map(this::namedKeysOf).orElse(List.of());
+        if (named.isEmpty()) {
             return Optional.empty();
         }
         List<String> needed = catalog.earlierInput().get().stream()
                 .filter(folders::matches)
                 .sorted()
                 .toList();
-        FolderChoice choice = new FolderChoice(spec, folders, catalog.keyTypesOf(spec), needed, bindings);
+        FolderChoice choice = new FolderChoice(spec, folders, catalog, needed);
+        var _ = choice.type(named);
         return readable(choice, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
                 .findFirst()
                 .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream()).findFirst())
                 .map(example -> new Keyed(choice, example));
     }
 
-    private boolean hasNamedKey(String path) {
+    private List<String> namedKeysOf(String path) {
         Set<String> words = Wording.words(sql);
-        return HivePartitions.keysOf(path).keySet().stream().map(Layout::keyOf).anyMatch(words::contains);
+        return HivePartitions.keysOf(path).keySet().stream().filter(key -> words.contains(Layout.keyOf(key))).toList();
     }
 
     static boolean haveEqualColumns(Source one, Source other) {

@@ -34,6 +34,7 @@ class FolderPruningTest {
 
     private List<String> earlier = List.of();
     private boolean countsFiles;
+    private List<Source> firstPlan = List.of();
 
     @BeforeEach
     void deliver() throws IOException, SQLException {
@@ -99,12 +100,13 @@ class FolderPruningTest {
         Source alone = pinned(query);
         assertThat(alone.fields().get(1).type()).isEqualTo(Type.BIGINT);
         for (String other : others.split(" ", -1)) {
-            Path folder = Files.createDirectories(input.resolve("e/n/p=" + other + "/depot=K7"));
+            Path folder = Files.createDirectories(input.resolve("e/n/p=" + other + "/depot=7"));
+            Files.createDirectories(folder.resolveSibling("depot=K7"));
             assertThat(pinned(query)).as("beside an empty " + other).isEqualTo(alone);
             Files.writeString(folder.resolve("x.parquet"), "PAR1");
             assertThat(pinned(query)).as("beside half of " + other).isEqualTo(alone);
             for (String columns : List.of("'a' AS id", "1 AS renamed")) {
-                write("n/p=" + other + "/depot=K7", "x", columns);
+                write("n/p=" + other + "/depot=7", "x", columns);
                 assertThat(pinned(query))
                         .as("beside " + other + " with " + columns)
                         .isEqualTo(alone);
@@ -134,16 +136,43 @@ class FolderPruningTest {
         assertThat(source.fields().get(1).type()).isEqualTo(Type.VARCHAR);
     }
 
+    /** The types are those that DuckDB 1.5.1 gives these folders. */
+    @ParameterizedTest
+    @CsvSource({"8, BIGINT", "007, VARCHAR", "TEST, VARCHAR", "2027-01-01, VARCHAR"})
+    void aKeyHasTheTypeOfAllItsFoldersWhicheverAreRead(String other, String type) throws IOException, SQLException {
+        write("n/p=1/depot=" + other, "old", "1 AS id");
+        write("n/p=2/depot=7", "new", "1 AS id");
+        for (boolean all : List.of(false, true)) {
+            countsFiles = all;
+            for (String columns : List.of("depot", "*")) {
+                Source source = pinned("SELECT " + columns + " FROM read_parquet('e/n/*/*/*.parquet') WHERE p = 2");
+                assertThat(namesIn(source)).isEqualTo(all ? "old new" : "new");
+                assertThat(source.fields().get(1).type().sql()).isEqualTo(type);
+            }
+        }
+    }
+
     @Test
-    void aRunThatSeesAllFoldersTakesNoTypeFromThoseRuledOut() throws IOException, SQLException {
-        write("day=2027-01-04/zone=9", "4n", "1 AS id");
-        countsFiles = true;
-        assertThatThrownBy(() -> pinned("FROM $e WHERE day = '2027-01-04'"))
-                .hasMessageContaining("hive_types = {'zone': 'VARCHAR'}");
-        assertThat(pinned("FROM read_parquet('e', hive_types = {'zone': 'VARCHAR'}) WHERE day = '2027-01-04'")
-                        .files())
-                .hasSize(7);
-        assertThat(pinned("SELECT id FROM $e WHERE day = '2027-01-04'").files()).hasSize(7);
+    void anIdleDepotsHeaderKeepsItsKeyText() throws IOException {
+        for (var depot : Map.of("7", "id\n1\n", "007", "id\n").entrySet()) {
+            Files.writeString(
+                    Files.createDirectories(input.resolve("c/depot=" + depot.getKey())).resolve("a.csv"), depot.getValue());
+        }
+        assertThat(pinned("FROM read_csv('c/*/a.csv')").fields().get(1).type()).isEqualTo(Type.VARCHAR);
+    }
+
+    @Test
+    void aLaterFolderNeitherRetypesAnAdmittedRunNorStopsItsRepeat() throws IOException, SQLException {
+        write("n/p=1/depot=7", "night", "1 AS id");
+        String query = "SELECT %s FROM read_parquet('e/n/*/*/*.parquet') WHERE p = 1";
+        Source admitted = pinned(query.formatted("depot"));
+        write("n/p=2/depot=K7", "later", "1 AS id");
+        assertThatThrownBy(() -> pinned(query.formatted("depot + 1"))).hasMessageContaining("VARCHAR");
+
+        earlier = List.of("e/n/p=1/depot=7/night.parquet");
+        assertThat(pinned(query.formatted("depot + 1"))).isEqualTo(admitted);
+        firstPlan = List.of(admitted);
+        assertThat(pinned(query.formatted("depot"))).isEqualTo(admitted);
     }
 
     @Test
@@ -209,6 +238,7 @@ class FolderPruningTest {
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, input.toString(), "")) {
             catalog.recall(() -> earlier);
+            catalog.keepKeyTypes(firstPlan);
             return new FolderPruning(catalog, sql, "UTC", countsFiles)
                     .bind((foresee, sources) -> Binder.bind("p", sql, settings, foresee, sources), catalog::pin)
                     .sources()

@@ -54,7 +54,8 @@ public final class Catalog implements AutoCloseable {
     private final Database database = Database.borrowed();
     private final Map<SourceSpec, Source> pinned = new HashMap<>();
     private final Map<SourceSpec, List<String>> folders = new HashMap<>();
-    private final Map<SourceSpec, Map<String, Type>> keyTypes = new HashMap<>();
+    private final Map<SourceSpec, Map<String, Type>> keyTypes = new ConcurrentHashMap<>();
+    private final Map<SourceSpec, Map<String, Set<String>>> keyValues = new ConcurrentHashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
@@ -107,6 +108,13 @@ public final class Catalog implements AutoCloseable {
     /** Takes the listing of a run's first plan. No file that came later is opened or judged. */
     public synchronized void keepTo(Set<String> paths) {
         wanted = Set.copyOf(paths);
+    }
+
+    /** Takes the types of the folders' keys from a run's first plan, so that a later folder has no say in them. */
+    public void keepKeyTypes(List<Source> first) {
+        for (Source source : Lists.filter(first, any -> KeyFolders.mayHave(any.spec()) && !any.files().isEmpty())) {
+            keyTypes.put(source.spec(), keyTypesOf(source.spec()).detectedIn(source));
+        }
     }
 
     /** @param paths by machine, those of its copies that the first plan has pinned */
@@ -191,10 +199,13 @@ public final class Catalog implements AutoCloseable {
                 .map(_ -> new KeyFolders(shared, input, spec));
     }
 
-    /** The source as it would be with this file alone. Nothing is pinned. */
+    /** The source as it would be with this file alone, and the types that its keys have by now. Nothing is pinned. */
     public Source example(SourceSpec spec, String path) {
         try (Catalog apart = shared(shared, input, warehouse)) {
-            Source alone = apart.pin(new SourceSpec(spec.format(), List.of(Glob.escape(path)), spec.options(), false));
+            SourceSpec one = new SourceSpec(spec.format(), List.of(Glob.escape(path)), spec.options(), false);
+            apart.keyValues.put(one, keyValues.getOrDefault(spec, Map.of()));
+            apart.keyTypes.put(one, keyTypes.getOrDefault(spec, Map.of()));
+            Source alone = apart.pin(one);
             return new Source(spec, alone.fields(), alone.files(), alone.dialect());
         }
     }
@@ -216,12 +227,12 @@ public final class Catalog implements AutoCloseable {
     /** Forgets what was pinned of the source. Without folders, it has them all. */
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some) {
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
-        typeKeys(spec, Map.of());
+        pinned.remove(spec);
     }
 
-    /** Has the source pinned anew, with these types in place of those that its own folders show. */
-    public synchronized void typeKeys(SourceSpec spec, Map<String, Type> types) {
-        keyTypes.put(spec, types);
+    /** Has the source pinned anew, with keys whose types also hold these values. */
+    public synchronized void typeKeys(SourceSpec spec, Map<String, Set<String>> values) {
+        keyValues.put(spec, Map.copyOf(values));
         pinned.remove(spec);
     }
 
@@ -362,15 +373,16 @@ public final class Catalog implements AutoCloseable {
                 spec,
                 AgreedFile.examples(files).stream().filter(AgreedFile::hasRows).toList());
         List<AgreedFile> keyed = HivePartitions.deciding(files);
+        Map<String, Set<String>> others = valuesWithoutRows(spec, files);
         List<Source.Field> partitions = Lists.map(
-                HivePartitions.fieldsOf(keyed, options),
+                HivePartitions.fieldsOf(keyed, others, options),
                 key -> KeyTypes.retyped(key, keyTypes.getOrDefault(spec, Map.of())));
         HivePartitions.Keys keys = HivePartitions.Keys.of(partitions, options);
         links.requireOneValue(keys);
         folderKeys.put(spec, keys);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
-        doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, partitions, options));
+        doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);
@@ -381,6 +393,17 @@ public final class Catalog implements AutoCloseable {
         }
         dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
         return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
+    }
+
+    /** The keys' values in folders that add no row: those of empty files, and those that are ruled out. */
+    private Map<String, Set<String>> valuesWithoutRows(SourceSpec spec, List<AgreedFile> files) {
+        Map<String, Set<String>> values = KeyTypes.valuesIn(files.stream()
+                .filter(file -> !file.hasRows())
+                .map(file -> KeyFolders.folderOf(file.file().path()))
+                .toList());
+        keyValues.getOrDefault(spec, Map.of())
+                .forEach((key, more) -> values.computeIfAbsent(key, _ -> new HashSet<>()).addAll(more));
+        return values;
     }
 
     /** A survey that has met other files than the run has is made again, since all of its files have had a say in it. */

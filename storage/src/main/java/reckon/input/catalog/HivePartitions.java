@@ -178,12 +178,17 @@ public final class HivePartitions {
         return URLDecoder.decode(NO_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
     }
 
-    /** The files whose folders give the keys and their types. Empty ones count only where all are empty. */
+    /** The files whose folders give the keys. Empty ones count only where all are empty. */
     static List<AgreedFile> deciding(List<AgreedFile> files) {
         return files.stream().anyMatch(AgreedFile::hasRows) ? Lists.filter(files, AgreedFile::hasRows) : files;
     }
 
     static List<Source.Field> fieldsOf(List<AgreedFile> files, ReadOptions options) {
+        return fieldsOf(files, Map.of(), options);
+    }
+
+    /** @param others by key, the values of the source's other folders, which have an equal say in its type */
+    static List<Source.Field> fieldsOf(List<AgreedFile> files, Map<String, Set<String>> others, ReadOptions options) {
         String first = files.getFirst().file().path();
         boolean demanded = options.flag("hive_partitioning", options.has("hive_types"));
         SortedMap<String, SortedSet<String>> values = new TreeMap<>();
@@ -203,11 +208,12 @@ public final class HivePartitions {
             values.forEach((key, seen) -> seen.add(own.getOrDefault(key, "NULL")));
         }
         Layout.checkDistinct(values.keySet(), first);
+        values.forEach((key, seen) -> seen.addAll(others.getOrDefault(key, Set.of())));
         return typed(values, options);
     }
 
     /** By name, the keys that are detected as text though they are numbers, as {@code 9.0} or beside {@code unknown}, and why. */
-    static Map<String, String> numbersAsText(List<AgreedFile> files, List<Source.Field> keys, ReadOptions options) {
+    static Map<String, String> numbersAsText(List<AgreedFile> files, Map<String, Set<String>> ofOtherFolders, List<Source.Field> keys, ReadOptions options) {
         Map<String, String> reasons = new HashMap<>();
         for (Source.Field key : keys) {
             if (key.type().equals(Type.VARCHAR)
@@ -215,8 +221,10 @@ public final class HivePartitions {
                     && options.fields("hive_types").stream()
                             .noneMatch(field -> field.name().equalsIgnoreCase(key.name()))
                     && files.getFirst().layout().positionOf(key.name()) < 0) {
-                List<String> values = files.stream()
-                        .map(file -> decode(keysOf(file.file().path()).getOrDefault(key.name(), "NULL")))
+                List<String> values = Stream.concat(files.stream()
+                        .map(file -> keysOf(file.file().path()).getOrDefault(key.name(), "NULL")),
+                        ofOtherFolders.getOrDefault(key.name(), Set.of()).stream().sorted())
+                        .map(HivePartitions::decode)
                         .distinct()
                         .filter(value -> !NULLS.contains(value))
                         .toList();

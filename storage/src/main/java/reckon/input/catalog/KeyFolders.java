@@ -1,5 +1,6 @@
 package reckon.input.catalog;
 
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -74,8 +75,30 @@ public final class KeyFolders {
         return back + 1 + back / 2;
     }
 
+    /** By each value of a key, the outermost folders that give it. Only the folders above these are listed. */
+    public Map<String, List<String>> byValueOf(String key) {
+        Map<String, List<String>> found = new TreeMap<>();
+        List<String> level = List.of(glob.prefix());
+        for (int depth = 0; depth <= MOST_LEVELS && !level.isEmpty(); depth++) {
+            List<String> above = new ArrayList<>();
+            for (String folder : level) {
+                String value = keysOf(folder).get(key);
+                (value == null ? above : found.computeIfAbsent(value, _ -> new ArrayList<>())).add(folder);
+            }
+            level = Parallel.map(above, AT_ONCE, this::levelOf).stream()
+                    .flatMap(each -> each.inner().stream())
+                    .toList();
+        }
+        return found;
+    }
+
     public boolean hasFile(String folder) {
-        return fileIn(folder, MOST_LEVELS).isPresent();
+        return hasFile(folder, MOST_LEVELS);
+    }
+
+    private boolean hasFile(String folder, int depth) {
+        Level level = levelOf(folder);
+        return level.file() != null || (depth > 1 && level.inner().stream().anyMatch(inner -> hasFile(inner, depth - 1)));
     }
 
     private Optional<String> fileIn(String folder, int depth) {
@@ -94,7 +117,7 @@ public final class KeyFolders {
     /**
      * The folders that are left once some have been ruled out. Empty if none has.
      *
-     * @param keys those that the choice looks at, to which it may add
+     * @param keys those that the choice looks at
      * @param choice is given the folders of one level, and returns those that may hold a wanted row
      * @param needed files whose folders stay whatever it says
      */
@@ -125,15 +148,6 @@ public final class KeyFolders {
         }
         kept.addAll(open);
         return isNarrower ? Optional.of(kept.stream().sorted().toList()) : Optional.empty();
-    }
-
-    /** The folders in which the rows of a source lie. */
-    public static List<String> withRowsOf(Source source) {
-        return source.files().stream()
-                .filter(file -> file.rows() > 0)
-                .map(file -> folderOf(file.path()))
-                .distinct()
-                .toList();
     }
 
     public static String folderOf(String path) {

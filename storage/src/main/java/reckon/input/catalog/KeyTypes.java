@@ -1,5 +1,6 @@
 package reckon.input.catalog;
 
+import java.util.stream.Collectors;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
@@ -21,8 +22,6 @@ import reckon.sql.Sql;
 public final class KeyTypes {
     private final ReadOptions options;
     private final Map<String, Type> ofValue = new HashMap<>();
-    private final Map<String, Set<String>> seen = new HashMap<>();
-    private final Set<String> textKeys = new HashSet<>();
 
     KeyTypes(ReadOptions options) {
         this.options = options;
@@ -42,35 +41,21 @@ public final class KeyTypes {
                 field -> pins.readsFolderKeys() && names.contains(field.name()) && stored.positionOf(field.name()) < 0);
     }
 
-    /** Gives new types to those of its keys that have the old ones. */
-    public static Source retyped(Source source, Map<String, Type> old, Map<String, Type> types) {
-        List<Source.Field> keys = keysOf(source);
-        List<Source.Field> fields = Lists.map(
-                source.fields(),
-                field -> keys.contains(field) && field.type().equals(old.get(field.name()))
-                        ? retyped(field, types)
-                        : field);
-        return new Source(source.spec(), fields, source.files(), source.dialect());
-    }
-
     static Source.Field retyped(Source.Field key, Map<String, Type> types) {
         return new Source.Field(key.name(), types.getOrDefault(key.name(), key.type()), key.bytes());
     }
 
-    /** Its undeclared keys. */
-    public Map<String, Type> detectedIn(Source source) {
-        List<String> declared = Lists.map(options.fields("hive_types"), field -> Layout.keyOf(field.name()));
-        Map<String, Type> types = new TreeMap<>();
-        keysOf(source).stream()
-                .filter(key -> !declared.contains(Layout.keyOf(key.name())))
-                .forEach(key -> types.put(key.name(), key.type()));
-        return types;
+    public boolean isDeclared(String key) {
+        return !options.flag("hive_types_autocast", true)
+                || options.fields("hive_types").stream().anyMatch(field -> Layout.keyOf(field.name()).equals(Layout.keyOf(key)));
     }
 
-    /** @param keys with the types that they keep if no folder gives them a value */
-    public Map<String, Type> of(List<String> folders, Map<String, Type> keys) {
-        Map<String, Type> types = new TreeMap<>(keys);
-        valuesIn(folders).forEach((key, values) -> types.replace(key, HivePartitions.detected(values, options)));
+    /** Its undeclared keys. */
+    public Map<String, Type> detectedIn(Source source) {
+        Map<String, Type> types = new TreeMap<>();
+        keysOf(source).stream()
+                .filter(key -> !isDeclared(key.name()))
+                .forEach(key -> types.put(key.name(), key.type()));
         return types;
     }
 
@@ -81,83 +66,19 @@ public final class KeyTypes {
         return types;
     }
 
-    /** A few of the folders, which give the same types as all of them. */
-    public List<String> telling(List<String> folders) {
-        return Lists.map(Lists.grouped(folders, this::kindOf), List::getFirst);
-    }
-
-    /** Takes note of folders of the source, whether or not they are read. */
-    public void see(List<String> folders) {
-        valuesIn(folders)
-                .forEach((key, values) ->
-                        seen.computeIfAbsent(key, _ -> new HashSet<>()).addAll(values));
-    }
-
-    /**
-     * These types, and then the same with text for keys that are text in some other folder. A pipeline may rely on that, as
-     * {@code depot <> 'K7'} does, though tonight's values are numbers.
-     */
-    public List<Map<String, Type>> readingsOf(Map<String, Type> detected) {
-        List<Map<String, Type>> readings = new ArrayList<>(List.of(detected));
-        detected.forEach((key, type) -> {
-            if (!type.equals(Type.VARCHAR)
-                    && seen.getOrDefault(key, Set.of()).stream()
-                            .map(this::typeOf)
-                            .anyMatch(Type.VARCHAR::equals)) {
-                for (Map<String, Type> reading : List.copyOf(readings)) {
-                    readings.add(new TreeMap<>(reading));
-                    readings.getLast().put(key, Type.VARCHAR);
-                }
-            }
-        });
-        return readings;
-    }
-
-    /** A key by which folders are chosen is text if one of them makes it so. The pipeline may rely on that anywhere. */
-    public void noteChoice(String folder) {
-        kindOf(folder).forEach((key, type) -> textKeys.addAll(type.equals(Type.VARCHAR) ? Set.of(key) : Set.of()));
-    }
-
-    /** With the keys that stay text. One that is padded to one width is text all year: {@code month=10} after {@code month=09} too. */
-    public Map<String, Type> withTexts(List<String> folders, Map<String, Type> detected) {
-        Map<String, Type> types = new TreeMap<>(detected);
-        textKeys.forEach(key -> types.replace(key, Type.VARCHAR));
-        valuesIn(folders).forEach((key, values) -> {
-            if (seen.getOrDefault(key, Set.of()).stream()
-                    .filter(other -> other.startsWith("0") && other.matches("\\d{2,}"))
-                    .anyMatch(padded -> values.stream().allMatch(value -> value.length() == padded.length()))) {
-                types.replace(key, Type.VARCHAR);
-            }
-        });
-        return types;
-    }
-
-    /** Refuses keys that have their types only from folders without a wanted row. */
-    public void requireOwn(Map<String, Type> keys, List<String> passing, List<String> all) {
-        see(all);
-        Map<String, Type> ofAll = of(all, keys);
-        withTexts(passing, of(passing, keys)).forEach((key, own) -> {
-            Type given = keys.getOrDefault(key, own);
-            if (!own.equals(given) && given.equals(ofAll.get(key))) {
-                throw new ReckonException(
-                        DATA,
-                        "The key %s is %s in the folders that pass the filter, such as %s, and %s with the others. Declare it, as in hive_types = {%s: '%s'}."
-                                .formatted(
-                                        key,
-                                        own.sql(),
-                                        passing.getFirst(),
-                                        given.sql(),
-                                        Sql.literal(key),
-                                        given.sql()));
-            }
-        });
+    /** The values that decide a key's type. A folder without a file has no say, which is asked once for all values of one type. */
+    public Set<String> valuesOf(String key, KeyFolders folders) {
+        return Lists.grouped(List.copyOf(folders.byValueOf(key).entrySet()), value -> typeOf(value.getKey())).stream()
+                .filter(alike -> alike.reversed().stream().flatMap(value -> value.getValue().stream()).anyMatch(folders::hasFile))
+                .flatMap(alike -> alike.stream().map(Map.Entry::getKey))
+                .collect(Collectors.toSet());
     }
 
     private Type typeOf(String value) {
         return ofValue.computeIfAbsent(value, _ -> HivePartitions.detected(Set.of(value), options));
     }
 
-    private static Map<String, Set<String>> valuesIn(List<String> folders) {
+    public static Map<String, Set<String>> valuesIn(List<String> folders) {
         Map<String, Set<String>> values = new HashMap<>();
         folders.forEach(folder -> HivePartitions.valuesOf(folder)
                 .forEach((key, value) ->

@@ -66,10 +66,9 @@ public final class FolderStore implements Store {
                                 return above + child.getFileName() + (isFolder ? "/" : "");
                             })
                             .iterator());
-            // Two names may lead to one folder, which only a whole listing can judge.
-            return hasLink.get() ? Level.OTHER : level;
+            return new Level(level.inner(), level.file(), hasLink.get());
         } catch (IOException | UncheckedIOException listingWillTell) {
-            return Level.OTHER;
+            return Level.EMPTY;
         }
     }
 

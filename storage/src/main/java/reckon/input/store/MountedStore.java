@@ -64,8 +64,8 @@ final class MountedStore implements Store {
         String name = mounts.nameOf(folder);
         Level level = storeOf(folder).levelOf(mounts.within(folder), glob.in(mounts));
         return new Level(
-                Lists.map(level.folders(), inner -> outside(name, inner)),
-                level.file() == null ? null : outside(name, level.file()));
+                Lists.map(level.inner(), inner -> outside(name, inner)),
+                level.file() == null ? null : outside(name, level.file()), level.hasLink());
     }
 
     @Override

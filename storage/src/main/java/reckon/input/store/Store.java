@@ -41,28 +41,33 @@ public interface Store {
     /**
      * What a folder holds of a glob's files, as far as it takes to tell whether that is only folders with keys.
      *
-     * @param folders those, sorted, or none if it holds anything else
-     * @param file one that lies right in it, if that was the first other thing
+     * @param inner the folders in it, sorted, unless it has a file
+     * @param file one that lies right in it
+     * @param hasLink whether one of those folders is a link
      */
-    record Level(List<String> folders, @Nullable String file) {
-        static final Level OTHER = new Level(List.of(), null);
+    record Level(List<String> inner, @Nullable String file, boolean hasLink) {
+        static final Level EMPTY = new Level(List.of(), null, false);
 
         /** @param paths of all that the folder holds, those of folders with a slash at their end */
         static Level of(Glob glob, Iterator<String> paths) {
-            List<String> folders = new ArrayList<>();
+            List<String> inner = new ArrayList<>();
             while (paths.hasNext()) {
                 String path = paths.next();
                 String folder = path.substring(0, path.length() - 1);
                 if (!path.endsWith("/") && glob.matches(path)) {
-                    return new Level(List.of(), path);
+                    return new Level(List.of(), path, false);
                 } else if (path.endsWith("/") && glob.mayMatchIn(folder)) {
-                    if (folder.indexOf('=', folder.lastIndexOf('/') + 1) < 0) {
-                        return OTHER;
-                    }
-                    folders.add(folder);
+                    inner.add(folder);
                 }
             }
-            return new Level(folders.stream().sorted().toList(), null);
+            return new Level(inner.stream().sorted().toList(), null, false);
+        }
+
+        /** None if it holds anything but folders with keys. Two names may lead to one folder, which only a whole listing can judge. */
+        public List<String> folders() {
+            return !hasLink && inner.stream().allMatch(folder -> folder.lastIndexOf('=') > folder.lastIndexOf('/'))
+                    ? inner
+                    : List.of();
         }
     }
 
