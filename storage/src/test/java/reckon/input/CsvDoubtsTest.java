@@ -92,14 +92,25 @@ class CsvDoubtsTest extends InputFixture {
         String text = "id;v\n1;" + first + "\n2;" + second + "\n";
         String types = "{v: '" + type + "'}";
         assertFails(DATA, () -> read(text, "types", types, "store_rejects", "true"), option);
-        assertThat(read(text, "types", types, "store_rejects", "true", option, "'" + value + "'", "thousands", value.equals(",") ? "'.'" : "' '"))
+        assertThat(read(
+                        text,
+                        "types",
+                        types,
+                        "store_rejects",
+                        "true",
+                        option,
+                        "'" + value + "'",
+                        "thousands",
+                        value.equals(",") ? "'.'" : "' '"))
                 .hasSize(2);
     }
 
     @Test
     void aStrayValueOfAnotherSpellingStaysAReject() throws IOException {
-        assertThat(read("id,v\n1,2027-01-04\n2,01/05/2027\n3,2027-01-13\n", DATES)).containsExactly(january(4), january(13));
-        assertThat(read("id;v\n1;7.50\n2;1.255\n3;8.00\n", "types", "{v: 'DECIMAL(9,2)'}", "store_rejects", "true")).hasSize(2);
+        assertThat(read("id,v\n1,2027-01-04\n2,01/05/2027\n3,2027-01-13\n", DATES))
+                .containsExactly(january(4), january(13));
+        assertThat(read("id;v\n1;7.50\n2;1.255\n3;8.00\n", "types", "{v: 'DECIMAL(9,2)'}", "store_rejects", "true"))
+                .hasSize(2);
     }
 
     @Test

@@ -29,12 +29,15 @@ class LookAlikesTest {
 
     @ParameterizedTest
     @CsvSource({"months, 01, 09, 10", "days, 2027-01-01, 2027-01-02, __HIVE_DEFAULT_PARTITION__"})
-    void aDepotThatIsIdleTonightStillTypesItsKey(String root, String earlier, String wanted, String last) throws IOException {
+    void aDepotThatIsIdleTonightStillTypesItsKey(String root, String earlier, String wanted, String last)
+            throws IOException {
         cluster.writeInput(root + "/period=" + earlier + "/depot=007/a.parquet", "SELECT 1 AS amount");
         cluster.writeInput(root + "/period=" + wanted + "/depot=7/a.parquet", "SELECT 700 AS amount");
         cluster.writeInput(root + "/period=" + wanted + "/depot=10/a.parquet", "SELECT 1000 AS amount");
-        String sql = "CREATE TABLE t AS SELECT row_number() OVER (ORDER BY depot), amount * rate FROM read_parquet('" + root
-                + "/*/*/*.parquet') JOIN (VALUES ('7', 1), ('007', 2), ('10', 3)) rates(depot, rate) USING (depot) WHERE period = '" + wanted + "'";
+        String sql =
+                "CREATE TABLE t AS SELECT row_number() OVER (ORDER BY depot), amount * rate FROM read_parquet('" + root
+                        + "/*/*/*.parquet') JOIN (VALUES ('7', 1), ('007', 2), ('10', 3)) rates(depot, rate) USING (depot) WHERE period = '"
+                        + wanted + "'";
         assertThat(rows(root + "-before", sql)).containsExactly("1,3000", "2,700");
 
         cluster.writeInput(root + "/period=" + last + "/depot=9/a.parquet", "SELECT 5 AS amount");

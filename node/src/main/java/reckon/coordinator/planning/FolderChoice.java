@@ -1,21 +1,17 @@
 package reckon.coordinator.planning;
 
-import reckon.input.catalog.Catalog;
-import java.util.HashMap;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import reckon.input.catalog.Catalog;
 import reckon.input.catalog.KeyFolders;
 import reckon.input.catalog.KeyTypes;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.Type;
-import reckon.sql.Session;
 
 /** Chooses the folders of one source. The names of all its folders give the keys their types, so the choice changes no row. */
 final class FolderChoice {

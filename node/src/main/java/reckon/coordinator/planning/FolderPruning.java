@@ -1,12 +1,9 @@
 package reckon.coordinator.planning;
 
-import reckon.plan.Expr;
 import static reckon.coordinator.planning.FolderBindings.unlessRefused;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -18,14 +15,13 @@ import reckon.input.catalog.HivePartitions;
 import reckon.input.catalog.KeyFolders;
 import reckon.input.catalog.KeyTypes;
 import reckon.input.site.Layout;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.Type;
 import reckon.planner.rewrite.column.ReadFields;
-import reckon.planner.rewrite.filter.ScanFilters;
 import reckon.sql.Session;
 import reckon.sql.script.Wording;
 
@@ -69,7 +65,9 @@ public final class FolderPruning {
         FolderBindings bindings = new FolderBindings(binding, pin);
         List<Source> examples = fittingExamples(binding, pin, bindings);
         Pipeline bound = bindings.on(settled(examples, pin, bindings));
-        return typesUnnamedKeys(bound) ? bindings.on(settled(Lists.map(keyed, each -> pin.apply(each.spec())), pin, bindings)) : bound;
+        return typesUnnamedKeys(bound)
+                ? bindings.on(settled(Lists.map(keyed, each -> pin.apply(each.spec())), pin, bindings))
+                : bound;
     }
 
     /** Whether it reads keys that it does not name, as with a star. Only keys that are read are worth a listing. */
@@ -90,14 +88,17 @@ public final class FolderPruning {
     }
 
     /** Chooses folders and pins them, until the choice stays as it is or the pipeline does not fit their columns. */
-    private List<Source> settle(List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings, Session session) {
+    private List<Source> settle(
+            List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings, Session session) {
         List<Object> tried = new ArrayList<>();
         List<Source> sources = examples;
         while (bindings.tried(sources).isPresent()) {
             List<Optional<List<String>>> kept = new ArrayList<>();
             for (int i = 0; i < keyed.size(); i++) {
                 Expr filter = bindings.filterOf(keyed.get(i).spec(), sources).orElseThrow();
-                kept.add(keyed.get(i).choice().keptBy(new FolderFilter(filter, KeyTypes.keysOf(sources.get(i)), session)));
+                kept.add(keyed.get(i)
+                        .choice()
+                        .keptBy(new FolderFilter(filter, KeyTypes.keysOf(sources.get(i)), session)));
             }
             if (!tried.isEmpty() && tried.getLast().equals(kept)) {
                 break;
@@ -140,7 +141,9 @@ public final class FolderPruning {
             }
             return fittingAmong(choice -> choice.folders.examples(), bindings)
                     .or(() -> fittingAmong(choice -> catalog.unlikeFilesOf(choice.spec).stream(), bindings))
-                    .or(() -> Optional.of(Lists.map(keyed, each -> each.choice().earlierExample().orElse(each.example())))
+                    .or(() -> Optional.of(Lists.map(
+                                    keyed,
+                                    each -> each.choice().earlierExample().orElse(each.example())))
                             .filter(earlier -> bindings.tried(earlier).isPresent()))
                     .orElseThrow(() -> e);
         }
@@ -177,7 +180,8 @@ public final class FolderPruning {
     /** Empty unless it has folders of a key that the pipeline names. */
     private Optional<Keyed> look(SourceSpec spec) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
-        List<String> named = folders.examples().findFirst().map(this::namedKeysOf).orElse(List.of());
+        List<String> named =
+                folders.examples().findFirst().map(this::namedKeysOf).orElse(List.of());
         if (named.isEmpty()) {
             return Optional.empty();
         }
@@ -195,7 +199,9 @@ public final class FolderPruning {
 
     private List<String> namedKeysOf(String path) {
         Set<String> words = Wording.words(sql);
-        return HivePartitions.keysOf(path).keySet().stream().filter(key -> words.contains(Layout.keyOf(key))).toList();
+        return HivePartitions.keysOf(path).keySet().stream()
+                .filter(key -> words.contains(Layout.keyOf(key)))
+                .toList();
     }
 
     static boolean haveEqualColumns(Source one, Source other) {

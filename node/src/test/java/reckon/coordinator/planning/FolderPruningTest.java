@@ -156,7 +156,9 @@ class FolderPruningTest {
     void anIdleDepotsHeaderKeepsItsKeyText() throws IOException {
         for (var depot : Map.of("7", "id\n1\n", "007", "id\n").entrySet()) {
             Files.writeString(
-                    Files.createDirectories(input.resolve("c/depot=" + depot.getKey())).resolve("a.csv"), depot.getValue());
+                    Files.createDirectories(input.resolve("c/depot=" + depot.getKey()))
+                            .resolve("a.csv"),
+                    depot.getValue());
         }
         assertThat(pinned("FROM read_csv('c/*/a.csv')").fields().get(1).type()).isEqualTo(Type.VARCHAR);
     }

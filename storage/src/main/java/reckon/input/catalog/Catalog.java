@@ -112,7 +112,8 @@ public final class Catalog implements AutoCloseable {
 
     /** Takes the types of the folders' keys from a run's first plan, so that a later folder has no say in them. */
     public void keepKeyTypes(List<Source> first) {
-        for (Source source : Lists.filter(first, any -> KeyFolders.mayHave(any.spec()) && !any.files().isEmpty())) {
+        for (Source source : Lists.filter(
+                first, any -> KeyFolders.mayHave(any.spec()) && !any.files().isEmpty())) {
             keyTypes.put(source.spec(), keyTypesOf(source.spec()).detectedIn(source));
         }
     }
@@ -401,8 +402,10 @@ public final class Catalog implements AutoCloseable {
                 .filter(file -> !file.hasRows())
                 .map(file -> KeyFolders.folderOf(file.file().path()))
                 .toList());
-        keyValues.getOrDefault(spec, Map.of())
-                .forEach((key, more) -> values.computeIfAbsent(key, _ -> new HashSet<>()).addAll(more));
+        keyValues
+                .getOrDefault(spec, Map.of())
+                .forEach((key, more) ->
+                        values.computeIfAbsent(key, _ -> new HashSet<>()).addAll(more));
         return values;
     }
 

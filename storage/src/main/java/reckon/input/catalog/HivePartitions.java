@@ -213,7 +213,11 @@ public final class HivePartitions {
     }
 
     /** By name, the keys that are detected as text though they are numbers, as {@code 9.0} or beside {@code unknown}, and why. */
-    static Map<String, String> numbersAsText(List<AgreedFile> files, Map<String, Set<String>> ofOtherFolders, List<Source.Field> keys, ReadOptions options) {
+    static Map<String, String> numbersAsText(
+            List<AgreedFile> files,
+            Map<String, Set<String>> ofOtherFolders,
+            List<Source.Field> keys,
+            ReadOptions options) {
         Map<String, String> reasons = new HashMap<>();
         for (Source.Field key : keys) {
             if (key.type().equals(Type.VARCHAR)
@@ -221,9 +225,11 @@ public final class HivePartitions {
                     && options.fields("hive_types").stream()
                             .noneMatch(field -> field.name().equalsIgnoreCase(key.name()))
                     && files.getFirst().layout().positionOf(key.name()) < 0) {
-                List<String> values = Stream.concat(files.stream()
-                        .map(file -> keysOf(file.file().path()).getOrDefault(key.name(), "NULL")),
-                        ofOtherFolders.getOrDefault(key.name(), Set.of()).stream().sorted())
+                List<String> values = Stream.concat(
+                                files.stream()
+                                        .map(file -> keysOf(file.file().path()).getOrDefault(key.name(), "NULL")),
+                                ofOtherFolders.getOrDefault(key.name(), Set.of()).stream()
+                                        .sorted())
                         .map(HivePartitions::decode)
                         .distinct()
                         .filter(value -> !NULLS.contains(value))

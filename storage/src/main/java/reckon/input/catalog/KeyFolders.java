@@ -1,6 +1,5 @@
 package reckon.input.catalog;
 
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -19,7 +19,6 @@ import reckon.input.site.InputSite;
 import reckon.input.store.Glob;
 import reckon.input.store.Store.Level;
 import reckon.plan.Lists;
-import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
 /** The folders named {@code key=value} of one source, which are looked into one level at a time. */
@@ -98,7 +97,8 @@ public final class KeyFolders {
 
     private boolean hasFile(String folder, int depth) {
         Level level = levelOf(folder);
-        return level.file() != null || (depth > 1 && level.inner().stream().anyMatch(inner -> hasFile(inner, depth - 1)));
+        return level.file() != null
+                || (depth > 1 && level.inner().stream().anyMatch(inner -> hasFile(inner, depth - 1)));
     }
 
     private Optional<String> fileIn(String folder, int depth) {

@@ -1,22 +1,17 @@
 package reckon.input.catalog;
 
-import java.util.stream.Collectors;
-import static reckon.plan.ReckonException.Kind.DATA;
-
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import reckon.input.pin.Pins;
 import reckon.input.site.Layout;
 import reckon.plan.Lists;
-import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.Sql;
 
 /** The types that some folders give the undeclared keys of one source. */
 public final class KeyTypes {
@@ -47,7 +42,8 @@ public final class KeyTypes {
 
     public boolean isDeclared(String key) {
         return !options.flag("hive_types_autocast", true)
-                || options.fields("hive_types").stream().anyMatch(field -> Layout.keyOf(field.name()).equals(Layout.keyOf(key)));
+                || options.fields("hive_types").stream()
+                        .anyMatch(field -> Layout.keyOf(field.name()).equals(Layout.keyOf(key)));
     }
 
     /** Its undeclared keys. */
@@ -69,7 +65,9 @@ public final class KeyTypes {
     /** The values that decide a key's type. A folder without a file has no say, which is asked once for all values of one type. */
     public Set<String> valuesOf(String key, KeyFolders folders) {
         return Lists.grouped(List.copyOf(folders.byValueOf(key).entrySet()), value -> typeOf(value.getKey())).stream()
-                .filter(alike -> alike.reversed().stream().flatMap(value -> value.getValue().stream()).anyMatch(folders::hasFile))
+                .filter(alike -> alike.reversed().stream()
+                        .flatMap(value -> value.getValue().stream())
+                        .anyMatch(folders::hasFile))
                 .flatMap(alike -> alike.stream().map(Map.Entry::getKey))
                 .collect(Collectors.toSet());
     }

@@ -65,7 +65,8 @@ final class MountedStore implements Store {
         Level level = storeOf(folder).levelOf(mounts.within(folder), glob.in(mounts));
         return new Level(
                 Lists.map(level.inner(), inner -> outside(name, inner)),
-                level.file() == null ? null : outside(name, level.file()), level.hasLink());
+                level.file() == null ? null : outside(name, level.file()),
+                level.hasLink());
     }
 
     @Override

@@ -1,8 +1,8 @@
 package reckon.input.text;
 
-import java.util.List;
 import java.time.YearMonth;
 import java.util.Iterator;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,7 +19,9 @@ public enum DayOrder {
     /** The order in which a column is read. If it is mostly such dates and none shows the order, they may be in either. */
     public static DayOrder ofColumn(List<String> texts) {
         Matcher date = YEAR_LAST.matcher("");
-        List<String> dates = texts.stream().filter(text -> date.reset(text).matches() && !hasDots(date)).toList();
+        List<String> dates = texts.stream()
+                .filter(text -> date.reset(text).matches() && !hasDots(date))
+                .toList();
         DayOrder shown = shownBy(dates.iterator());
         return shown == UNKNOWN && !dates.isEmpty() && 2 * dates.size() >= texts.size() ? BOTH : shown;
     }

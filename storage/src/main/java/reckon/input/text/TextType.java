@@ -82,7 +82,9 @@ public final class TextType {
     }
 
     private boolean hasDoubtfulPoint(String text) {
-        return (type.isExact() || type.isFloatingPoint()) && spelling.doubt().holdsFor(type) && PointDoubt.mayBeGrouped(text);
+        return (type.isExact() || type.isFloatingPoint())
+                && spelling.doubt().holdsFor(type)
+                && PointDoubt.mayBeGrouped(text);
     }
 
     private boolean hasDate() {
