@@ -21,12 +21,6 @@ Reckon notices the loss, calls the run `missing`, and repeats no number. `LostWa
 If a manifest may have been visible, a reader may have sent its numbers out, and a read leaves no trace. Giving them out again may repeat them, and keeping them
 may leave a gap. Reckon takes the gap and names it. The same test shows it.
 
-## A run that waits for `void` holds up all later ones
-
-Making it void by itself is wrong, since an unmounted input looks like a lost one, and a commit stands. Letting unrelated runs pass is possible, and was not tried.
-`void` takes only the first committed run, and the logbook, the catalog's snapshots and a recovery all take the order of commits for that of publication.
-Nothing is lost meanwhile, and `status` names the way on. `LostStagingTest.aRunThatWaits...` shows it.
-
 ## On S3 the files of a lost ledger's open run stay
 
 Attempts write the published files themselves. A backup that ran during a night can hold all of its files without its entry or manifest, though it was published

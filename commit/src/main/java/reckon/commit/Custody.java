@@ -328,7 +328,7 @@ public final class Custody {
     }
 
     /**
-     * Gives up the first of the committed runs, unless it is visible. Its place takes either its manifest or a marker, so
+     * Gives up a committed run that waits for no other, unless it is visible. Its place takes either its manifest or a marker, so
      * that write decides, whoever has been paused. Its numbers are returned if neither a manifest nor an entry has had them.
      */
     public Later<Done> makeVoid(Receipt run) {

@@ -99,8 +99,8 @@ public final class Errands {
                 .map(isWritten -> Optional.of(Done.DONE).filter(_ -> isWritten)));
     }
 
-    public Later<Done> makeVoid(Receipt first) {
-        return verify().then(_ -> custody.makeVoid(first));
+    public Later<Done> makeVoid(Receipt run) {
+        return verify().then(_ -> custody.makeVoid(run));
     }
 
     /** If it does not, status says so and the leadership is handed over. */

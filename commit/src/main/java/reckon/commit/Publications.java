@@ -1,12 +1,14 @@
 package reckon.commit;
 
+import reckon.plan.ReckonException;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import reckon.commit.Later.Done;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -18,8 +20,9 @@ import reckon.plan.WarehouseMark;
 import reckon.raft.Outcome;
 
 /**
- * Makes committed runs visible, in the order of their commits. Each pass starts from what the ledger has, so it finishes
- * what an earlier pass or leader has left. One pass a second also looks at the warehouse.
+ * Makes committed runs visible, each after those that it depends on. They get their entries in the order of their commits.
+ * Each pass starts from what the ledger has, so it finishes what an earlier pass or leader has left.
+ * One pass a second also looks at the warehouse.
  */
 final class Publications {
     private static final Duration RETRY = Duration.ofMillis(250);
@@ -31,7 +34,7 @@ final class Publications {
     private final Confirmations confirmations;
 
     private Map<String, Long> visibleAtMillis = Map.of();
-    private @Nullable LostFiles lost;
+    private final Map<String, LostFiles> lostById = new LinkedHashMap<>();
     private boolean hasWorked;
     private boolean isPassing;
     private long nextPassMillis;
@@ -51,9 +54,8 @@ final class Publications {
         return visibleAtMillis;
     }
 
-    @Nullable
-    LostFiles lost() {
-        return lost;
+    List<LostFiles> lost() {
+        return List.copyOf(lostById.values());
     }
 
     boolean hasWorked() {
@@ -126,32 +128,37 @@ final class Publications {
     }
 
     private Later<Done> publishAll(List<Publication> waiting) {
+        lostById.keySet().retainAll(Lists.map(waiting, run -> run.receipt().runId()));
         return Later.allMatch(waiting, custody::enter)
-                .then(areEntered -> areEntered ? Later.allMatch(waiting, this::publish) : Later.of(false))
-                .run(areVisible -> lost = areVisible ? null : lost);
+                .then(areEntered -> Later.onlyIf(areEntered, () -> publishEach(waiting)));
     }
 
-    /** Gives whether the run is visible. */
-    private Later<Boolean> publish(Publication run) {
+    /** What lies in one run's way fails the pass only at its end. */
+    private Later<Done> publishEach(List<Publication> entered) {
+        List<ReckonException> failures = new ArrayList<>();
+        return Later.each(entered, run -> publishInItsTurn(run).recover(ReckonException.class, e -> {
+                    failures.add(e);
+                    return e.kind().isOfTheStore() ? Later.failed(e) : Later.done();
+                }))
+                .then(_ -> failures.isEmpty() ? Later.done() : Later.failed(failures.getFirst()));
+    }
+
+    private Later<Done> publishInItsTurn(Publication run) {
+        if (term.read(view -> view.commitBefore(run.receipt().runId())).isPresent()) {
+            return Later.done();
+        }
         long startMillis = term.now.millis();
         Later<Boolean> isReady = confirmations.take(run.receipt().runId(), run.files(), startMillis)
                 ? Later.of(true)
                 : isWorthALook(run.receipt()) ? examine(run) : Later.of(false);
         return isReady.then(ready -> ready ? custody.publish(run) : Later.of(Optional.<WarehouseMark>empty()))
-                .map(mark -> {
-                    mark.ifPresent(found -> noteVisible(run, found, term.now.millis() - startMillis));
-                    return mark.isPresent();
-                });
-    }
-
-    private Optional<LostFiles> lostOf(Receipt run) {
-        return Optional.ofNullable(lost).filter(known -> known.run().runId().equals(run.runId()));
+                .run(mark -> mark.ifPresent(found -> noteVisible(run, found, term.now.millis() - startMillis)));
     }
 
     private boolean isWorthALook(Receipt run) {
-        LostFiles known = lostOf(run).orElse(null);
+        LostFiles known = lostById.get(run.runId());
         if (known != null && term.read(known::isBeingMade)) {
-            lost = known.beingMadeAt(term.now.millis());
+            lostById.put(run.runId(), known.beingMadeAt(term.now.millis()));
             return false;
         }
         return known == null || term.read(view -> known.isWorthALook(view, term.now.millis()));
@@ -191,7 +198,7 @@ final class Publications {
     }
 
     private Later<Done> makeAgain(Receipt run, List<OutputFile> missing) {
-        lost = lostOf(run).orElseGet(() -> LostFiles.of(run)).foundAt(term.now.millis());
+        lostById.put(run.runId(), lostById.getOrDefault(run.runId(), LostFiles.of(run)).foundAt(term.now.millis()));
         term.effects.warn("Run %s is committed, and %s".formatted(run.key(), LostFiles.describe(missing)), null);
         return term.read(view -> view.execution(run.runId()))
                 .map(last -> term.ask(new Request.HoldPlace(run))
@@ -202,6 +209,7 @@ final class Publications {
 
     private void noteVisible(Publication run, WarehouseMark mark, long tookMillis) {
         Receipt receipt = run.receipt();
+        lostById.remove(receipt.runId());
         Map<String, Long> all = new HashMap<>(visibleAtMillis);
         all.put(receipt.runId(), term.now.epochMillis());
         visibleAtMillis = Collections.unmodifiableMap(all);

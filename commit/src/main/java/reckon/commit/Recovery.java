@@ -61,9 +61,10 @@ public final class Recovery {
 
     private final Term term;
     private final Survey survey;
-    private final List<Receipt> ended = new ArrayList<>();
-    /** The committed runs that never were visible, and cannot become so now. */
-    private final List<Publication> waiting = new ArrayList<>();
+    /** What the ledger must learn, in the order of the commits. */
+    private final List<Receipt> news = new ArrayList<>();
+    /** By id, those of them that never were visible, and cannot become so now. */
+    private final Map<String, Publication> waiting = new HashMap<>();
 
     /** @param before the logbook as the takeover found it */
     private record Takeover(Logbook.Reading before, Logbook.Entry entry) {}
@@ -89,7 +90,7 @@ public final class Recovery {
                 .then(_ -> Later.until(() -> tryTakeOver(used)))
                 .then(this::finishWarehouse)
                 .then(this::teachLedger)
-                .map(_ -> runIds(ended).size() + waiting.size());
+                .map(_ -> runIds(news).size());
     }
 
     /** A ledger that is new, or was forced, has an id that no other history shares. */
@@ -158,7 +159,7 @@ public final class Recovery {
                         .then(last -> enterLost(last, Lists.join(before.receipts(), contents.receipts())))
                         .then(last -> finishUnknown(before, contents, last.series())
                                 .then(_ -> {
-                                    SortedMap<String, Long> ends = endsOf(ended, last.series());
+                                    SortedMap<String, Long> ends = endsOf(Lists.filter(news, this::hasEnded), last.series());
                                     return ends.equals(last.series())
                                             ? Later.of(last)
                                             : write(new Request.Append(last, ends, null));
@@ -166,14 +167,28 @@ public final class Recovery {
     }
 
     private Later<Done> teachLedger(Logbook.Entry last) {
-        List<List<Receipt>> batches =
-                ended.stream().gather(Gatherers.windowFixed(RECEIPTS_A_COMMAND)).toList();
-
-        return Later.each(batches, receipts -> term.require(new Command.CatchUp(receipts)))
-                .then(_ -> Later.each(waiting, run -> term.require(new Command.Await(run))))
+        return Later.each(lessons(), term::require)
                 .then(_ -> Later.onlyIf(
                         term.read(survey::wasForced) || survey.revived().isPresent(), this::failOpenRuns))
                 .then(_ -> term.require(new Command.Bind(last.mark(), last.series())));
+    }
+
+    private List<Command> lessons() {
+        List<Command> commands = new ArrayList<>();
+        for (int next = 0; next < news.size(); ) {
+            List<Receipt> ended = news.subList(next, news.size()).stream()
+                    .takeWhile(this::hasEnded)
+                    .limit(RECEIPTS_A_COMMAND)
+                    .toList();
+            Publication open = waiting.get(news.get(next).runId());
+            commands.add(open == null ? new Command.CatchUp(ended) : new Command.Await(open));
+            next += Math.max(1, ended.size());
+        }
+        return commands;
+    }
+
+    private boolean hasEnded(Receipt run) {
+        return !waiting.containsKey(run.runId());
     }
 
     /** One may have been cancelled, or have failed, in an entry that is lost. */
@@ -359,9 +374,8 @@ public final class Recovery {
                                     .then(files -> finish(new Publication(run, files), shown)));
                 })
                 .run(_ -> {
-                    Set<String> open = runIds(Lists.map(waiting, Publication::receipt));
-                    ended.addAll(Lists.filter(unknown, receipt -> !open.contains(receipt.runId())));
-                    ended.sort(orderOf(entries.receipts()));
+                    news.addAll(unknown);
+                    news.sort(orderOf(entries.receipts()));
                 });
     }
 
@@ -380,7 +394,7 @@ public final class Recovery {
                                         : Later.of(!receipt.drawn().isEmpty() && !receipt.isCountedIn(shown))))
                 .run(staysCommitted -> {
                     if (staysCommitted) {
-                        waiting.add(run);
+                        waiting.put(receipt.runId(), run);
                     }
                 });
     }

@@ -1,5 +1,7 @@
 package reckon.commit;
 
+import reckon.ledger.Run;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,7 +17,7 @@ import reckon.ledger.Token;
  * @param recorded the numbers that would outlast the loss of the ledger
  * @param recordedFailures the ids of the runs whose failure the warehouse has recorded
  * @param visibleAtMillis by id, the runs that this leader has seen become visible
- * @param lost the committed run whose files were last found missing
+ * @param lost the committed runs whose files were found missing
  * @param hasWorked whether this leader has tried once to publish what its predecessor left
  */
 public record Status(
@@ -25,11 +27,11 @@ public record Status(
         RecordedNumbers recorded,
         Set<String> recordedFailures,
         Map<String, Long> visibleAtMillis,
-        @Nullable LostFiles lost,
+        List<LostFiles> lost,
         boolean hasWorked) {
     public static final String NO_ANSWER = "the warehouse does not answer";
     public static final Status UNKNOWN =
-            new Status(new Standing.Unknown(), null, false, RecordedNumbers.NONE, Set.of(), Map.of(), null, false);
+            new Status(new Standing.Unknown(), null, false, RecordedNumbers.NONE, Set.of(), Map.of(), List.of(), false);
 
     /** Whether the warehouse is known to be this ledger's, and neither ahead of it nor behind. */
     public boolean isInStep() {
@@ -59,9 +61,25 @@ public record Status(
         };
     }
 
-    /** Why committed runs do not become visible. */
+    /** Why some committed run does not become visible. */
     public Optional<String> obstacle(LedgerView view) {
-        return problem().or(() -> Optional.ofNullable(lost).flatMap(files -> files.obstacle(view)));
+        return problem()
+                .or(() -> view.unpublished().stream()
+                        .flatMap(run -> lossOf(run.receipt().runId(), view).stream())
+                        .findFirst());
+    }
+
+    /** What holds up this run, or the one that it waits for in the end, if that is the warehouse or a loss of files. */
+    public Optional<String> obstacleOf(Run run, LedgerView view) {
+        Optional<Run> before = run.state() == Run.State.QUEUED ? view.runBefore(run) : view.commitBefore(run.id());
+        return before.isPresent() ? obstacleOf(before.get(), view) : problem().or(() -> lossOf(run.id(), view));
+    }
+
+    private Optional<String> lossOf(String runId, LedgerView view) {
+        return lost.stream()
+                .filter(files -> files.run().runId().equals(runId))
+                .findFirst()
+                .flatMap(files -> files.obstacle(view));
     }
 
     public boolean owesRecordOf(Token revoked) {

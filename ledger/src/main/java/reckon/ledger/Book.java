@@ -552,6 +552,11 @@ final class Book implements LedgerView {
     }
 
     @Override
+    public Optional<Run> commitBefore(String runId) {
+        return runById(runId).filter(run -> run.state() == Run.State.COMMITTED).flatMap(new Turns(this)::commitBefore);
+    }
+
+    @Override
     public PublishedRuns published() {
         if (published == null) {
             published = new PublishedRuns(

@@ -88,6 +88,9 @@ public interface LedgerView {
     /** The run that {@link #obstacleOf} names. */
     Optional<Run> runBefore(Run queued);
 
+    /** The committed run that must be visible or void before this committed one may become either. */
+    Optional<Run> commitBefore(String runId);
+
     /** The committed runs, as {@code published/} shows them once all are visible. */
     PublishedRuns published();
 
@@ -112,7 +115,7 @@ public interface LedgerView {
     /** Present while the run is queued, running or committed. */
     Optional<Execution> execution(String runId);
 
-    /** The committed runs that are not known to be visible, in the order in which they must become so. */
+    /** The committed runs that are not known to be visible, in the order of their commits. */
     List<Publication> unpublished();
 
     /** Present if a committed run's files are lost. */

@@ -29,7 +29,9 @@ record SeriesMoves(Book book) {
         Optional<Run> numbering = book.runs().stream()
                 .filter(run -> run.drawsNumbers()
                         && !run.isTrial()
-                        && (run.state().isUndecided() || run.state() == Run.State.COMMITTED))
+                        && (run.state().isUndecided()
+                                || (run.state() == Run.State.COMMITTED
+                                        && run.result().drawn().containsKey(name))))
                 .findFirst();
         if (numbering.isPresent()) {
             return new Refused(

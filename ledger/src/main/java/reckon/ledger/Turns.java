@@ -56,6 +56,18 @@ final class Turns {
         return new Line().obstacleOf(run);
     }
 
+    /**
+     * The earlier commit that must be visible or void before this one may be. Turns keep most such pairs from being committed
+     * together, but not a run and its replacement, nor those of earlier releases.
+     */
+    Optional<Run> commitBefore(Run run) {
+        List<String> replaced = Lists.map(book.published().lineFrom(run.profile().replaces()), Run::id);
+        return committed()
+                .takeWhile(first -> !first.id().equals(run.id()))
+                .filter(first -> replaced.contains(first.id()) || conflict(first, run).isPresent())
+                .findFirst();
+    }
+
     private void start(Run queued) {
         int number = book.execution(queued.id()).orElseThrow().number();
         book.begin(queued.id(), number, queued.isTrial() ? Collections.emptySortedMap() : book.series());

@@ -64,27 +64,24 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
             if (run.isEmpty() || run.get().state() == Run.State.VOID) {
                 return run.map(leader.views()::status);
             }
-            leader.publisher().makeVoid(firstUnpublished(run.get()));
+            leader.publisher().makeVoid(services.majority().read(view -> receiptToVoid(run.get(), view)));
         }
     }
 
-    private Receipt firstUnpublished(Run wanted) {
-        List<Receipt> waiting = services.majority().read(LedgerView::unpublished).stream()
+    private static Receipt receiptToVoid(Run wanted, LedgerView view) {
+        view.commitBefore(wanted.id()).ifPresent(first -> {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Run '%s' only waits behind '%s'. Settle that one first.".formatted(wanted.key(), first.key()));
+        });
+        return view.unpublished().stream()
                 .map(Publication::receipt)
-                .toList();
-        if (waiting.stream().noneMatch(receipt -> receipt.runId().equals(wanted.id()))) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    "Run '%s' is not committed and waiting for the warehouse, so it cannot be made void."
-                            .formatted(wanted.key()));
-        }
-        if (!waiting.getFirst().runId().equals(wanted.id())) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    "Run '%s' only waits behind '%s'. Settle that one first."
-                            .formatted(wanted.key(), waiting.getFirst().key()));
-        }
-        return waiting.getFirst();
+                .filter(receipt -> receipt.runId().equals(wanted.id()))
+                .findFirst()
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        "Run '%s' is not committed and waiting for the warehouse, so it cannot be made void."
+                                .formatted(wanted.key())));
     }
 
     private Map<String, Boolean> replace(Replacement change) {

@@ -214,7 +214,7 @@ record RunViews(
         return services.majority()
                 .read(view -> view.runBefore(queued))
                 .filter(_ -> !services.majority().read(LedgerView::unpublished).isEmpty())
-                .flatMap(_ -> publisher.obstacle())
+                .flatMap(publisher::obstacleOf)
                 .map(cause -> obstacle + "; " + cause)
                 .orElse(obstacle);
     }
@@ -271,7 +271,7 @@ record RunViews(
         return services.majority().read(view -> Retiring.readersOf(run, view)).stream()
                 .findFirst()
                 .map(reader -> "run '" + reader.key() + "', which is reading its files")
-                .or(publisher::obstacle)
+                .or(publisher::problem)
                 .orElse("the warehouse to delete its files");
     }
 
@@ -280,10 +280,10 @@ record RunViews(
             case QUEUED -> turnOf(run);
             case RUNNING ->
                 progress.map(known -> known.view().waitingFor())
-                        .or(publisher::obstacle)
+                        .or(publisher::problem)
                         .or(() -> scheduler.obstacleOf(run.id()))
                         .orElse("the scheduler");
-            case COMMITTED -> publisher.obstacle().orElse("the warehouse");
+            case COMMITTED -> publisher.obstacleOf(run).orElse("the warehouse");
             case PUBLISHED -> run.retention() == Retention.RETIRING ? retirementOf(run) : null;
             case FAILED, VOID, TRIED -> null;
         };

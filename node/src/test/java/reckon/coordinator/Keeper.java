@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.plan.RunProfile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -116,12 +117,12 @@ public final class Keeper implements AutoCloseable {
 
     /** Returns the run's id. */
     public String admit(String key) {
-        return admit(key, true);
+        return admit(key, true, RunProfile.UNRECORDED);
     }
 
-    private String admit(String key, boolean draws) {
+    private String admit(String key, boolean draws, RunProfile profile) {
         long now = System.currentTimeMillis();
-        Reply admitted = majority.require(new Command.Admit(key, key + now, draws, now, 0, new byte[1]));
+        Reply admitted = majority.require(new Command.Admit(key, key + now, draws, now, 0, new byte[1], profile, List.of()));
         return ((Reply.Admitted) admitted).run().id();
     }
 
@@ -131,7 +132,11 @@ public final class Keeper implements AutoCloseable {
     }
 
     public Publication commit(String key, Map<String, Long> drawn) throws IOException {
-        String id = admit(key, !drawn.isEmpty());
+        return commit(key, drawn, RunProfile.UNRECORDED);
+    }
+
+    Publication commit(String key, Map<String, Long> drawn, RunProfile profile) throws IOException {
+        String id = admit(key, !drawn.isEmpty(), profile);
         String file = Warehouse.stagingOf(shelf.address()) + "/" + id
                 + (shelf instanceof Shelf.Bucket ? "/bills/rows.parquet" : "/rows.parquet");
         shelf.write(file, key);

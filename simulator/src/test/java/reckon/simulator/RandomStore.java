@@ -1,5 +1,7 @@
 package reckon.simulator;
 
+import reckon.plan.Lists;
+import java.util.function.Predicate;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,6 +28,9 @@ final class RandomStore {
 
     /** Submits one, if the night has priorities. */
     Runnable higherRun = () -> {};
+
+    /** Of a run that the operator does not give up. */
+    String sparedKey = "";
 
     private final Simulation simulation;
     private final Faults faults;
@@ -135,7 +140,7 @@ final class RandomStore {
                 fire("staging is lost");
                 simulation.store.staging.clear();
             }
-            case 8, 9, 10 -> makeVoid(leader);
+            case 8, 9, 10 -> makeVoid(leader, _ -> true);
             case 11, 12 -> higherRun.run();
             default -> {
                 fire("the ledger is lost");
@@ -163,8 +168,10 @@ final class RandomStore {
                         : otherwise.apply(from, request);
     }
 
-    private void makeVoid(SimulatedCoordinator leader) {
-        List<Publication> waiting = simulation.consensus.view().unpublished();
+    private void makeVoid(SimulatedCoordinator leader, Predicate<String> isMeant) {
+        List<Publication> waiting = Lists.filter(
+                simulation.consensus.view().unpublished(),
+                run -> !run.receipt().key().equals(sparedKey) && isMeant.test(run.receipt().runId()));
         if (!waiting.isEmpty()) {
             fire("void " + waiting.getFirst().receipt().key());
             leader.handle(() -> leader.commit((machine, now) -> machine.errand(
@@ -181,7 +188,7 @@ final class RandomStore {
         }
         LedgerView ledger = simulation.consensus.view();
         if (leader.status().obstacle(ledger).orElse("").contains("This ledger does not have its plan")) {
-            makeVoid(leader);
+            makeVoid(leader, runId -> ledger.execution(runId).isEmpty());
         } else if (leader.status().standing() instanceof Standing.Behind behind) {
             if (simulation.consensus.lostLedgers == 0) {
                 throw new BrokenPromise("A sound ledger is asked to recover: " + behind.problem());

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Runs that are committed, and whose files are gone before they become visible. */
@@ -27,6 +26,12 @@ class LostStagingTest {
     private static final String ENDLESS = """
             CREATE TABLE t AS SELECT next_number(total::VARCHAR, row_number() OVER (ORDER BY total)) AS no
             FROM (SELECT sum(hash(a.range, b.range) % 7) AS total FROM range(1000000) a, range(1000000) b);
+            """;
+
+    private static final String FEES = """
+            CREATE TABLE fees AS SELECT next_number('FEE', row_number() OVER (ORDER BY cents)) AS no, cents
+            FROM 'published/rates/rates/*.parquet';
+            CREATE UNIQUE INDEX billed_fees ON fees (cents);
             """;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -54,37 +59,36 @@ class LostStagingTest {
     }
 
     @Test
-    void aRunThatWaitsForAnOperatorHoldsUpNoUnrelatedOne() throws IOException {
+    void aRunThatWaitsForAnOperatorHoldsUpOnlyThoseThatDependOnIt() throws IOException {
         try (Outpost cluster = Outpost.on(folder, warehouse())) {
             holdAfterCommit(cluster);
-            Files.delete(cluster.input.resolve("monday.csv"));
+            Files.move(cluster.input.resolve("monday.csv"), folder.resolve("monday.csv"));
+            assertThat(endOf(cluster, "rates", "CREATE TABLE rates AS SELECT 7 AS cents")).isEqualTo("published");
             loseStaging();
-            cluster.submit("report", "CREATE TABLE report AS SELECT 1 AS n", Map.of());
+            cluster.awaitRun("monday", "waiting_for", "reckon void monday");
 
-            String state = reportIn(
-                            cluster.awaitStatus("the report has done its work", status -> hasWorked(reportIn(status))))
-                    .path("state")
-                    .asString();
+            cluster.submit("sum", "CREATE TABLE total AS SELECT count(*) AS n FROM 'published/*day/bills/*.parquet'", Map.of());
+            cluster.call("series", "start", "FEE", "40").expect(0);
+            cluster.submit("fees", FEES, Map.of());
+            assertThat(Outpost.firstOf(cluster.awaitEnd("fees"), "FEE")).isEqualTo(41);
+            cluster.call("output", "fees").expect(0);
+            for (String held : List.of("tuesday", "sum")) {
+                assertThat(cluster.awaitRun(held, "waiting_for", "reckon void monday").path("state").asString())
+                        .isEqualTo("queued");
+            }
 
-            ExpectedToFail.because(
-                    "runs become visible in the order of their commits",
-                    () -> assertThat(state).isEqualTo("published"));
+            cluster.coordinator.kill();
+            Files.move(folder.resolve("monday.csv"), cluster.input.resolve("monday.csv"));
+            cluster.coordinator.start();
+            cluster.awaitRun("sum", "state", "published");
+            assertThat(bills()).containsExactly("1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
+            assertThat(RunningCluster.rows("FROM '" + warehouse() + "/sum/total/*.parquet'")).containsExactly("4");
         }
     }
 
-    private static JsonNode reportIn(JsonNode status) {
-        return status.path("runs")
-                .valueStream()
-                .filter(run -> run.path("key").asString().equals("report"))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static boolean hasWorked(JsonNode run) {
-        String state = run.path("state").asString();
-        return state.equals("published")
-                || (state.equals("committed")
-                        && run.path("waiting_for").asString("").contains("reckon void monday"));
+    private static String endOf(Outpost cluster, String key, String sql) {
+        cluster.submit(key, sql, Map.of());
+        return cluster.awaitEnd(key).path("state").asString();
     }
 
     @Test

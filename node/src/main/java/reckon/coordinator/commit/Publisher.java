@@ -251,8 +251,8 @@ public final class Publisher implements AutoCloseable {
     }
 
     /** Blocks. */
-    public void makeVoid(Receipt first) {
-        perform(errands -> errands.makeVoid(first));
+    public void makeVoid(Receipt run) {
+        perform(errands -> errands.makeVoid(run));
     }
 
     /** Blocks until the logbook and the ledger have these amendments to the indexes. */
@@ -283,9 +283,13 @@ public final class Publisher implements AutoCloseable {
         return status().problem();
     }
 
-    /** Why committed runs do not become visible. */
+    /** Why some committed run does not become visible. */
     public Optional<String> obstacle() {
         return majority.read(status()::obstacle);
+    }
+
+    public Optional<String> obstacleOf(Run run) {
+        return majority.read(view -> status().obstacleOf(run, view));
     }
 
     /** What a worker has to see. Before a recovery that is the warehouse which the ledger is about to take over. */
