@@ -251,14 +251,17 @@ public final class Custody {
 
     /**
      * Makes a run visible, and then records its numbers as used, since its manifest alone could be deleted. Empty unless
-     * both are done.
+     * both are done, and so if an earlier leader has shown another execution's rows, which the ledger must learn first.
      */
     public Later<Optional<WarehouseMark>> publish(Publication run) {
         return turns.run(() -> {
             if (!(standing instanceof Standing.InStep(Logbook.Entry last) && isEntered(run) && isCommitted(run))) {
                 return Later.of(Optional.empty());
             }
-            return term.ask(new Request.Publish(run)).then(_ -> {
+            return term.ask(new Request.Publish(run)).then(shown -> {
+                if (!shown.profile().hasRowsOf(run.receipt().profile())) {
+                    return Later.of(Optional.empty());
+                }
                 entered.remove(run.receipt().runId());
                 SortedMap<String, Long> ends =
                         Logbook.merged(last.series(), run.receipt().seriesEnds());

@@ -363,6 +363,8 @@ public final class Recovery {
                 lastEntries.put(run.runId(), entry);
             }
         }
+        news.addAll(unknown);
+        news.sort(orderOf(entries.receipts()));
         return Later.each(List.copyOf(lastEntries.values()), entry -> {
                     Receipt run = Objects.requireNonNull(entry.run());
                     if (run.retention() == Retention.VOID) {
@@ -372,11 +374,7 @@ public final class Recovery {
                             !found.contains(run.runId()) && !contents.isDamaged(run.key()),
                             () -> term.ask(new Request.FilesOf(entry))
                                     .then(files -> finish(new Publication(run, files), shown)));
-                })
-                .run(_ -> {
-                    news.addAll(unknown);
-                    news.sort(orderOf(entries.receipts()));
-                });
+});
     }
 
     /**
@@ -390,7 +388,7 @@ public final class Recovery {
                         ? Later.of(true)
                         : term.ask(new Request.MissingFiles(receipt.runId(), run.files()))
                                 .then(missing -> missing.isEmpty()
-                                        ? term.ask(new Request.Publish(run)).map(_ -> false)
+                                        ? term.ask(new Request.Publish(run)).run(visible -> Collections.replaceAll(news, receipt, visible)).map(_ -> false)
                                         : Later.of(!receipt.drawn().isEmpty() && !receipt.isCountedIn(shown))))
                 .run(staysCommitted -> {
                     if (staysCommitted) {

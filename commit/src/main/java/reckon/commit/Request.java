@@ -70,7 +70,7 @@ public sealed interface Request<T> {
 
     record Find(String key) implements Request<Optional<Publication>> {}
 
-    record Publish(Publication run) implements Request<Done> {}
+    record Publish(Publication run) implements Request<Receipt> {}
 
     record HoldPlace(Receipt run) implements Request<Done> {}
 

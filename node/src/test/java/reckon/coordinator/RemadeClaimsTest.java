@@ -69,6 +69,28 @@ class RemadeClaimsTest {
         assertRebuiltWith(second, shelf);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstClaimsCountIfAnEarlierLeaderShowsThoseRowsAtTheLastMoment(boolean onS3) throws Exception {
+        Shelf shelf = onS3 ? new Shelf.Bucket() : new Shelf.Folder(root.resolve("warehouse"));
+        Publication first;
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
+                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+            first = commitAndLose(keeper, shelf);
+            String id = first.receipt().runId();
+            keeper.majority.require(new Command.MakeAgain(id, keeper.term, 0));
+            Publication second = written(commit(keeper, shelf, 1), shelf);
+
+            shelf.open().publish(written(first, shelf));
+            keeper.custody.publish(second).ifPresent(mark -> keeper.majority.require(new Command.MarkPublished(id, mark)));
+            publisher.start();
+
+            Keeper.await(() -> keeper.run("night").state() == Run.State.PUBLISHED);
+            assertThat(keeper.run("night").profile()).isEqualTo(first.receipt().profile());
+        }
+        assertRebuiltWith(first, shelf);
+    }
+
     /** A recovery learns a hundred receipts at a time. */
     @Test
     void aRebuiltLedgerLearnsTheSecondCommitOfItsHundredthRun() throws Exception {
@@ -96,25 +118,29 @@ class RemadeClaimsTest {
         }
     }
 
-    private static void commitAndLose(Keeper keeper, Shelf shelf) {
+    private static Publication commitAndLose(Keeper keeper, Shelf shelf) {
         assertThat(keeper.problem()).isEmpty();
         List<String> seen = keeper.majority.read(view -> view.published().seenBy(PROFILE));
         keeper.majority.require(
                 new Command.Admit("night", "night", false, System.currentTimeMillis(), 0, new byte[1], PROFILE, seen));
-        commit(keeper, shelf, 0);
+        return commit(keeper, shelf, 0);
     }
 
     private static Publication remake(Keeper keeper, Shelf shelf) throws IOException {
         assertThat(keeper.problem()).isEmpty();
         String id = keeper.run("night").id();
         keeper.majority.require(new Command.MakeAgain(id, keeper.term, 0));
-        Publication second = commit(keeper, shelf, 1);
-        for (OutputFile file : second.files()) {
-            shelf.write(file.location(), "rows");
-        }
+        Publication second = written(commit(keeper, shelf, 1), shelf);
         keeper.majority.require(
                 new Command.MarkPublished(id, keeper.custody.publish(second).orElseThrow()));
         return second;
+    }
+
+    private static Publication written(Publication run, Shelf shelf) throws IOException {
+        for (OutputFile file : run.files()) {
+            shelf.write(file.location(), "rows");
+        }
+        return run;
     }
 
     /** Its files are not written. */

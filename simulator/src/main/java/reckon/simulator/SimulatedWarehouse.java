@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +103,10 @@ final class SimulatedWarehouse {
             case Request.MissingFiles(var runId, var files) -> lookFor(runId, files);
             case Request.Shows(var run) -> shows(run.runId());
             case Request.Find(var key) -> Optional.ofNullable(visibleByKey.get(key));
-            case Request.Publish(var run) -> done(() -> publish(run));
+            case Request.Publish(var run) -> {
+                publish(run);
+                yield Objects.requireNonNull(visibleByKey.get(run.receipt().key())).receipt();
+            }
             case Request.Bar(var run) -> bar(run);
             case Request.IsBarred(var run) -> barredKeys.contains(run.key());
             case Request.Retire(var run) -> done(() -> retire(run));

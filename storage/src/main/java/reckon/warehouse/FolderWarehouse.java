@@ -68,7 +68,7 @@ final class FolderWarehouse implements Warehouse {
     }
 
     @Override
-    public void publish(Publication committed) {
+    public Receipt publish(Publication committed) {
         Receipt receipt = committed.receipt();
         Path target = layout.run(receipt.key());
         try {
@@ -84,12 +84,12 @@ final class FolderWarehouse implements Warehouse {
                             && missing(receipt.runId(), publication.files()).isEmpty())) {
                 draftAndRename(publication, target);
             }
-            read(target, false)
-                    .orElseThrow(() -> new NoSuchFileException(target.toString()))
-                    .checkIsOf(receipt, target.toString());
+            Manifest shown = read(target, false).orElseThrow(() -> new NoSuchFileException(target.toString()));
+            shown.checkIsOf(receipt, target.toString());
             // Also when another publisher renamed it: that one may have died before it synced.
             disk.sync(layout.warehouse());
             disk.sync(Objects.requireNonNull(layout.staging().getParent()));
+            return shown.receipt();
         } catch (IOException e) {
             throw ReckonException.of("publish " + target, e);
         }

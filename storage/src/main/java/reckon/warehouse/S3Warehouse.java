@@ -61,7 +61,7 @@ final class S3Warehouse implements Warehouse {
     }
 
     @Override
-    public void publish(Publication committed) {
+    public Receipt publish(Publication committed) {
         Publication publication = claims().takeFrom(committed, layout.here(committed.files()));
         Receipt receipt = publication.receipt();
         S3Address address = layout.manifest(receipt.key());
@@ -82,8 +82,11 @@ final class S3Warehouse implements Warehouse {
             // An earlier leader's write can land after the run has lost those files and has been made again.
             if (!found.files().equals(own.files()) && !isWhole(found) && isWhole(own)) {
                 rewrite(own);
+                return readAny(address, false).orElse(found).receipt();
             }
+            return found.receipt();
         }
+        return receipt;
     }
 
     /** Only over the version that was a manifest of this run, and so never over a marker. */

@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import reckon.plan.Receipt;
 import java.util.List;
 import reckon.plan.Lists;
 import reckon.plan.Publication;
@@ -23,9 +24,9 @@ public record StagedClaims(Warehouse warehouse) {
     }
 
     /** A visible run can be neither made again nor void. Its lost claims then stop only the runs that need them. */
-    public void publish(Publication run) {
+    public Receipt publish(Publication run) {
         try {
-            warehouse.publish(run);
+            return warehouse.publish(run);
         } catch (ReckonException e) {
             List<OutputFile> claims = Lists.filter(run.files(), file -> Claims.isTable(file.table()));
             List<String> lost = claims.isEmpty()
@@ -34,7 +35,7 @@ public record StagedClaims(Warehouse warehouse) {
             if (lost.isEmpty() || !warehouse.shows(run.receipt())) {
                 throw e;
             }
-            warehouse.publish(
+            return warehouse.publish(
                     new Publication(run.receipt(), Lists.filter(run.files(), file -> !lost.contains(file.table()))));
         }
     }

@@ -91,8 +91,11 @@ public interface Warehouse {
     /** Whether the run is visible, with every file that its manifest names. */
     boolean shows(Receipt receipt);
 
-    /** Makes a committed run visible, whole and durably, unless it already is. The {@link Logbook} must have it first. */
-    void publish(Publication publication);
+    /**
+     * Makes a committed run visible, whole and durably, unless it already is. The {@link Logbook} must have it first. Returns
+     * the receipt that is visible, which for a run that was made again can be that of another execution.
+     */
+    Receipt publish(Publication publication);
 
     /**
      * Puts a marker into a committed run's place, so that no write or rename that comes late can make it visible. Returns

@@ -40,7 +40,7 @@ record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) 
             case Request.Shows(var run) -> warehouse.shows(run);
             case Request.Find(var key) ->
                 warehouse.find(key).map(found -> new Publication(found.receipt(), found.files()));
-            case Request.Publish(var run) -> done(() -> new StagedClaims(warehouse).publish(run));
+            case Request.Publish(var run) -> new StagedClaims(warehouse).publish(run);
             case Request.HoldPlace(var run) -> done(() -> warehouse.holdPlace(run));
             case Request.Bar(var run) -> warehouse.bar(run);
             case Request.IsBarred(var run) -> warehouse.isBarred(run);
