@@ -27,11 +27,7 @@ record SeriesMoves(Book book) {
                     Reason.INVALID, "Series '%s' stands at %d, and never moves back".formatted(name, standing));
         }
         Optional<Run> numbering = book.runs().stream()
-                .filter(run -> run.drawsNumbers()
-                        && !run.isTrial()
-                        && (run.state().isUndecided()
-                                || (run.state() == Run.State.COMMITTED
-                                        && run.result().drawn().containsKey(name))))
+                .filter(run -> isNumbering(run, name))
                 .findFirst();
         if (numbering.isPresent()) {
             return new Refused(
@@ -41,5 +37,11 @@ record SeriesMoves(Book book) {
         }
         book.advanceSeries(name, last);
         return new Reply.Done();
+    }
+
+    private static boolean isNumbering(Run run, String series) {
+        return run.state().isUndecided()
+                ? run.drawsNumbers() && !run.isTrial() && run.profile().use().mayDrawFrom(series)
+                : run.state() == Run.State.COMMITTED && run.result().drawn().containsKey(series);
     }
 }

@@ -63,6 +63,11 @@ public record IndexUse(
         return !Collections.disjoint(series, other.series) || beginsANameOf(other) || other.beginsANameOf(this);
     }
 
+    /** For a run that draws numbers. */
+    public boolean mayDrawFrom(String name) {
+        return !namesSeries() || series.contains(name) || seriesPrefixes.stream().anyMatch(name::startsWith);
+    }
+
     private boolean beginsANameOf(IndexUse other) {
         return Lists.join(other.series, other.seriesPrefixes).stream()
                 .anyMatch(name -> seriesPrefixes.stream().anyMatch(name::startsWith));
