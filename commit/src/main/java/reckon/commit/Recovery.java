@@ -1,5 +1,6 @@
 package reckon.commit;
 
+import java.util.HashSet;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -156,7 +157,7 @@ public final class Recovery {
         return restoreManifests(before)
                 .then(_ -> term.ask(new Request.ReadContents()))
                 .then(contents -> exchangeAmendments(taken.entry(), before.amendments())
-                        .then(last -> enterLost(last, Lists.join(before.receipts(), contents.receipts())))
+                        .then(last -> enterLost(last, before, contents))
                         .then(last -> finishUnknown(before, contents, last.series())
                                 .then(_ -> {
                                     SortedMap<String, Long> ends = endsOf(Lists.filter(news, this::hasEnded), last.series());
@@ -204,10 +205,12 @@ public final class Recovery {
 
     /**
      * Gives an entry to each published run of which the warehouse has no record, so that a ledger which is rebuilt from
-     * there still knows its key and its night. Gives the last entry.
+     * there still knows its key and its night. A run beyond the logbook's end gets one too, since that loss is now accepted.
+     * Gives the last entry.
      */
-    private Later<Logbook.Entry> enterLost(Logbook.Entry takeover, List<Receipt> recorded) {
-        Set<String> ids = runIds(recorded);
+    private Later<Logbook.Entry> enterLost(Logbook.Entry takeover, Logbook.Reading before, Contents contents) {
+        Set<String> ids = new HashSet<>(runIds(Lists.join(before.receipts(), contents.receipts())));
+        ids.removeAll(runIds(Survey.runsBeyond(before, contents, takeover.ledgerId())));
         List<Run> lost = Lists.filter(
                 term.read(LedgerView::runs),
                 run -> run.state() == Run.State.PUBLISHED

@@ -135,15 +135,26 @@ public record Survey(
                                 .anyMatch(entry -> !entry.ledgerId().equals(view.ledgerId())));
     }
 
-    /** A run gets its entry before its manifest, so one of the logbook's last writer without an entry shows that the end is lost. */
+    /** One of the logbook's last writer that the ledger does not know. */
     Optional<Receipt> runBeyondTheLogbook(LedgerView view) {
-        Logbook.Entry last = logbook.last();
+        return Stream.ofNullable(logbook.last())
+                .flatMap(last -> view.unknownOf(runsBeyond(logbook, contents, last.ledgerId())).stream())
+                .findFirst();
+    }
+
+    /** A run gets its entry before its manifest, so one that a ledger committed after its last entered run shows that the end is lost. */
+    static List<Receipt> runsBeyond(Logbook.Reading logbook, Contents contents, String ledgerId) {
         Set<String> entered = Set.copyOf(Lists.map(logbook.receipts(), Receipt::runId));
-        return view.unknownOf(contents.receipts()).stream()
-                .filter(run -> last != null && run.ledgerId().equals(last.ledgerId()))
+        long lastIndex = logbook.receipts().stream()
+                .filter(run -> run.ledgerId().equals(ledgerId))
+                .mapToLong(Receipt::logIndex)
+                .max()
+                .orElse(-1);
+        return contents.receipts().stream()
+                .filter(run -> run.ledgerId().equals(ledgerId) && run.logIndex() > lastIndex)
                 .filter(run ->
                         run.profile().recorded() && run.retention() == Retention.KEPT && !entered.contains(run.runId()))
-                .findFirst();
+                .toList();
     }
 
     /** None if another ledger has taken the warehouse over. */
