@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -195,6 +196,28 @@ class CustodyOnEachStoreTest {
             rebuilt.recover(false);
             assertThat(rebuilt.majority.read(LedgerView::runs)).extracting(Run::key).containsExactly("monday", "tuesday");
             assertThat(rebuilt.bill("wednesday")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void noRunIsMissingFromAnUnmountedWarehouseUntilItIsGivenUp() throws Exception {
+        Shelf shelf = shelf(false);
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf)) {
+            keeper.bill("monday");
+            Run monday = keeper.run("monday");
+            Files.move(Path.of(shelf.address()), root.resolve("unmounted"));
+            RunChecks checks = new RunChecks(
+                    keeper.services, new WorkerReads(List::of, () -> false, (_, _) -> fail("no worker is up")));
+
+            assertThat(keeper.problem()).contains("not mounted");
+            keeper.missing.lookForFiles(List.of(monday), shelf.open());
+            assertThat(keeper.missing.contains(monday)).isFalse();
+            assertThatThrownBy(() -> checks.requireUnchanged(monday)).hasMessageContaining("not mounted");
+            Optional<String> damage = keeper.majority.read(view -> RunChecks.knownDamageOf(monday, view));
+            assertThat(damage).isEmpty();
+
+            keeper.recover(true);
+            assertThat(keeper.missing.contains(monday)).isTrue();
         }
     }
 

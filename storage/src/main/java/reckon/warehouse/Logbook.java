@@ -142,6 +142,11 @@ public final class Logbook {
         });
     }
 
+    /** Else the place is not mounted, or no warehouse, and what it lacks tells nothing of a run. */
+    public boolean isThere() {
+        return records.exists(IDENTITY);
+    }
+
     private static Identity parseIdentity(byte[] bytes) {
         String damaged = ("The warehouse's %s/%s is damaged. Restore that file, or delete it and run"
                         + " `reckon coordinator recover --accept-loss`, which loses no run.")

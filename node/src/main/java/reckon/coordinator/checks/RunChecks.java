@@ -1,5 +1,6 @@
 package reckon.coordinator.checks;
 
+import reckon.warehouse.Logbook;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -150,13 +151,18 @@ public final class RunChecks {
         return failure.kind() == ReckonException.Kind.DATA && !StoreRefusal.caused(failure);
     }
 
-    private static String damageIn(Runnable check) {
+    private String damageIn(Runnable check) {
         try {
             check.run();
             return "";
         } catch (ReckonException e) {
             if (!isDamage(e)) {
                 throw e;
+            }
+            if (!new Logbook(warehouse).isThere()) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "The warehouse %s is empty or not mounted.".formatted(services.warehouseAddress()), e);
             }
             return e.getMessage();
         }

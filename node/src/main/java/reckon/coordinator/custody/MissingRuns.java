@@ -1,5 +1,6 @@
 package reckon.coordinator.custody;
 
+import reckon.warehouse.Logbook;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.Collections;
@@ -27,10 +28,10 @@ public final class MissingRuns {
     /** Blocks. A store that does not sync can forget a file, and keep the manifest that was written after it. */
     public void lookForFiles(List<Run> runs, Warehouse warehouse) {
         for (Run run : runs) {
-            if (run.hasTables() && lacksAFile(run, warehouse)) {
-                incomplete.add(run.id());
-            } else {
+            if (!run.hasTables() || !lacksAFile(run, warehouse)) {
                 incomplete.remove(run.id());
+            } else if (new Logbook(warehouse).isThere()) {
+                incomplete.add(run.id());
             }
         }
     }
@@ -62,7 +63,9 @@ public final class MissingRuns {
                 .filter(run -> !contents.isRefused(run.key()) || keys.contains(run.key()))
                 .map(Run::key)
                 .toList();
-        keys = missing;
+        if (missing.isEmpty() || new Logbook(warehouse).isThere()) {
+            keys = missing;
+        }
         return missing;
     }
 
