@@ -33,7 +33,7 @@ a moment later. Those files are then the last copy of invoices that were sent, a
 - A run without numbers whose entry is in the logbook, and whose manifest and files are gone, may have been visible. So it is `missing` and keeps its claims, or its
   rows could be billed again. `retire --forget` and `index forget` give it up.
 - `index forget` needs room for its entry, since no outcome is told that the warehouse lacks. `retire` works on a full disk, and makes that room.
-- Namespaces live only in the warehouse, so `--accept-loss` gives up those that it lacks. The command now says so.
+- Namespaces live only in the warehouse, so `--accept-loss` gives up those that it lacks. [Such a restore is noticed](bug-namespace-vanishes-at-a-restore.md), and the command says so.
 - A request for a run by its id is confirmed by a majority after the read, as every route of runs is (`LocalClusterGuardsTest`).
 - A survey revokes the tokens whose records it finds before it learns anything else (`RepeatedRequestsTest.aRevokedTokenStaysSo...`).
 

@@ -367,13 +367,16 @@ public final class Custody {
                 });
     }
 
-    /** The logbook has them first, and a survey finishes what is cut short. Gives false if another writer came first. */
+    /**
+     * The logbook has them first, and a survey finishes what is cut short. Without any, both only move on by an entry. Gives
+     * false if another writer came first.
+     */
     public Later<Boolean> amend(List<Amendment> amendments) {
         return turns.run(() -> {
             if (!(standing instanceof Standing.InStep(Logbook.Entry last))) {
                 return Later.of(false);
             }
-            var batches =
+            List<Amendment.Batch> batches = amendments.isEmpty() ? List.of() :
                     List.of(new Amendment.Batch(last.mark().epoch(), last.mark().entry() + 1, amendments));
             return term.ask(new Request.Amend(last, batches))
                     .then(entry -> entry.isEmpty()

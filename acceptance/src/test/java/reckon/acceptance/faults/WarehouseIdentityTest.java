@@ -283,6 +283,29 @@ class WarehouseIdentityTest {
     }
 
     @Test
+    void aRestoreThatLosesANamespaceIsNoticedAndADamagedOneStopsNoCorrection() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost cluster = Outpost.on(folder, warehouse)) {
+            Path sql = Files.writeString(folder.resolve("report.sql"), "CREATE TABLE t AS SELECT 1 AS n");
+            cluster.call("run", sql, "--input", cluster.input, "--key", "monday").expect(0);
+            FileUtils.copyDirectory(warehouse.toFile(), folder.resolve("backup").toFile(), file -> !file.getName().startsWith("draft-"));
+            cluster.call("namespace", "create", "billing", "*").expect(0);
+            cluster.coordinator.kill();
+            Files.move(warehouse, folder.resolve("lost"));
+            Files.move(folder.resolve("backup"), warehouse);
+            cluster.coordinator.start();
+
+            assertThatThrownBy(() -> cluster.submit("tuesday", "INV")).hasMessageContaining("is an older copy");
+            assertThat(cluster.call("coordinator", "recover", "--accept-loss").expect(0).err()).contains("namespaces");
+            cluster.call("namespace", "create", "billing", "*").expect(0);
+
+            Files.writeString(warehouse.resolve(".reckon/namespaces/billing"), "\1damaged");
+            cluster.call("run", sql, "--input", cluster.input, "--key", "monday-b", "--replaces", "monday")
+                    .expect(0);
+        }
+    }
+
+    @Test
     void aTrialMovesWithItsWarehouse() throws IOException {
         Path before = Files.createDirectories(folder.resolve("before/warehouse"));
         try (Outpost cluster = Outpost.on(folder, before)) {

@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import reckon.plan.ReckonException;
 import java.util.List;
 import java.util.Optional;
 import reckon.plan.Lists;
@@ -13,16 +14,27 @@ public record Definitions(Records records) {
         this(warehouse.records().within("namespaces"));
     }
 
-    /** What each namespace reads under {@code published/}. */
+    /** What each namespace reads under {@code published/}. A damaged one serves nothing. */
     public List<PublishedPath> paths() {
         return names().stream()
-                .flatMap(name -> find(name).stream())
+                .flatMap(name -> unlessDamaged(name).stream())
                 .map(Namespace::path)
                 .toList();
     }
 
     List<String> names() {
         return Lists.filter(records.names(""), Namespace::isName);
+    }
+
+    Optional<Namespace> unlessDamaged(String name) {
+        try {
+            return find(name);
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     Optional<Namespace> find(String name) {

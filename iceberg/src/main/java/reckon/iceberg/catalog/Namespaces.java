@@ -61,22 +61,11 @@ public final class Namespaces {
         if (!names().contains(name)) {
             return false;
         }
-        Optional<HistoryLog> log = unlessDamaged(name);
+        Optional<HistoryLog> log = definitions.unlessDamaged(name).map(this::logOf);
         definitions.records().delete(name);
         logs.keySet().removeIf(namespace -> namespace.name().equals(name));
         log.ifPresent(HistoryLog::deleteAll);
         return true;
-    }
-
-    private Optional<HistoryLog> unlessDamaged(String name) {
-        try {
-            return find(name);
-        } catch (ReckonException e) {
-            if (e.kind() != ReckonException.Kind.DATA) {
-                throw e;
-            }
-            return Optional.empty();
-        }
     }
 
     /** Gives each namespace a snapshot of what is published now, with all of its files. One that fails hides no other. */
@@ -105,9 +94,10 @@ public final class Namespaces {
     }
 
     Optional<HistoryLog> find(String name) {
-        return definitions
-                .find(name)
-                .map(namespace ->
-                        logs.computeIfAbsent(namespace, _ -> new HistoryLog(namespace, warehouse, address, ledger)));
+        return definitions.find(name).map(this::logOf);
+    }
+
+    private HistoryLog logOf(Namespace namespace) {
+        return logs.computeIfAbsent(namespace, _ -> new HistoryLog(namespace, warehouse, address, ledger));
     }
 }

@@ -262,6 +262,11 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
+    /** For a change that only the warehouse keeps. Blocks until a copy that lacks it would be known as an older one. */
+    public void outdateCopies() {
+        perform(errands -> errands.amend(List.of()));
+    }
+
     /** Blocks for as long as a read of the warehouse takes, but not past the end of this term. */
     public <T> T reading(Supplier<T> read) {
         return host.await(
