@@ -15,6 +15,12 @@ And each coordinator notes in its credentials that they have had a warehouse at 
 **Wrong guess.** The folder was checked only at the first start. A tester (a model) dropped the mount after that. It is now checked again before founding, and a ledger that
 has seen another's warehouse notes that and founds none (`RestoresTest.aNewLedgerThatHasSeen...`).
 
+**Wrong proof.** A warehouse beside the ledger's own folder that was moved away was said to leave the bytes of a first installation. It leaves its staging, which is never made before the
+warehouse. So that folder is not made again either, until the operator creates it.
+
+**An explicit word** for every founding was weighed again. `init` is that word already: it is for a new cluster only, and a coordinator that starts without it founds nothing. What is left is an
+operator who says it wrongly, with the commands of the first installation. A second flag would be among those commands, so it would refuse only the sound set-up scripts that lack it.
+
 **Left.** New or read-only credentials with an empty S3 prefix, or with a folder that someone has made, are the same bytes as a first installation. Only `--last-seen` tells them apart.
 
 **Test.** `WarehouseIdentityTest.coordinatorsThatAreSetUpAfresh...` and `.norDoThoseWhoseCredentials...`.

@@ -1,5 +1,6 @@
 package reckon.acceptance.faults;
 
+import reckon.coordinator.custody.Founding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -225,7 +226,11 @@ class WarehouseIdentityTest {
             lost.bill("monday", "INV");
         }
         Files.move(warehouse, folder.resolve("away"));
+        assertThatThrownBy(() -> Founding.requirePlace(warehouse.toString(), folder.resolve("fresh")))
+                .hasMessageContaining("create that folder");
 
+        Files.move(folder.resolve("warehouse.staging"), folder.resolve("away.staging"));
+        Files.move(folder.resolve("warehouse.drafts"), folder.resolve("away.drafts"));
         try (Outpost fresh = Outpost.on(folder.resolve("fresh"), warehouse)) {
             long first = fresh.bill("tuesday", "INV");
             ExpectedToFail.because(

@@ -1,5 +1,6 @@
 package reckon.coordinator.custody;
 
+import reckon.warehouse.Warehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,8 @@ public final class Founding {
 
     /**
      * A warehouse lies below its mount point, so its folder is missing whenever the mount is. Such a folder is made only where
-     * no mount can be missing: at the top of a mounted disk, or above the ledger's own folder.
+     * no mount can be missing: at the top of a mounted disk, or above the ledger's own folder. Nor is it made beside the
+     * staging of one that was moved away.
      */
     public static void requirePlace(String warehouse, Path ledgerFolder) throws IOException {
         if (S3Address.matches(warehouse)) {
@@ -36,13 +38,16 @@ public final class Founding {
         }
         Path folder = Path.of(warehouse).toAbsolutePath().normalize();
         Path parent = folder.getParent();
-        if (parent != null
-                && !Files.exists(folder)
-                && !ledgerFolder.toAbsolutePath().normalize().startsWith(parent)
-                && !isMountPoint(parent)) {
+        if (parent == null || Files.exists(folder)) {
+            return;
+        }
+        boolean isMounted = ledgerFolder.toAbsolutePath().normalize().startsWith(parent) || isMountPoint(parent);
+        // Another coordinator may be founding it just now, and makes the folder first.
+        boolean wasThere = Files.exists(Path.of(Warehouse.stagingOf(warehouse))) && !Files.exists(folder);
+        if (!isMounted || wasThere) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
-                    ("The warehouse %s does not exist, so its disk may not be mounted. Mount it. Only for a new warehouse,"
+                    ("The warehouse %s does not exist, so its disk may not be mounted. Mount or restore it. Only for a new warehouse,"
                                     + " whose series start at 1, create that folder.")
                             .formatted(folder));
         }
