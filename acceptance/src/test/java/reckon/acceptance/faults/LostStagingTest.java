@@ -61,6 +61,7 @@ class LostStagingTest {
     @Test
     void aRunThatWaitsForAnOperatorHoldsUpOnlyThoseThatDependOnIt() throws IOException {
         try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            cluster.bill("sunday", "OLD");
             holdAfterCommit(cluster);
             Files.move(cluster.input.resolve("monday.csv"), folder.resolve("monday.csv"));
             assertThat(endOf(cluster, "rates", "CREATE TABLE rates AS SELECT 7 AS cents")).isEqualTo("published");
@@ -81,8 +82,8 @@ class LostStagingTest {
             Files.move(folder.resolve("monday.csv"), cluster.input.resolve("monday.csv"));
             cluster.coordinator.start();
             cluster.awaitRun("sum", "state", "published");
-            assertThat(bills()).containsExactly("1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
-            assertThat(RunningCluster.rows("FROM '" + warehouse() + "/sum/total/*.parquet'")).containsExactly("4");
+            assertThat(bills()).containsExactlyInAnyOrder("1,sunday-a", "2,sunday-b", "1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
+            assertThat(RunningCluster.rows("FROM '" + warehouse() + "/sum/total/*.parquet'")).containsExactly("6");
         }
     }
 
@@ -179,6 +180,7 @@ class LostStagingTest {
 
     /** Two nights pass admission while another run has the turn to number. A file then takes the first one's place. */
     private void holdAfterCommit(Outpost cluster) throws IOException {
+        JsonNode before = cluster.status().path("series");
         cluster.submit("endless", ENDLESS, Map.of());
         cluster.submit("monday", "INV");
         cluster.submit("tuesday", "INV");
@@ -186,7 +188,7 @@ class LostStagingTest {
         cluster.client().post("/v1/runs/endless/cancel", Map.of());
         assertThat(cluster.awaitRun("monday", "state", "committed").path("series"))
                 .isEmpty();
-        assertThat(cluster.status().path("series")).isEmpty();
+        assertThat(cluster.status().path("series")).isEqualTo(before);
         cluster.awaitRun("tuesday", "waiting_for", "'monday', which is numbering");
     }
 
