@@ -21,6 +21,21 @@ Reckon notices the loss, calls the run `missing`, and repeats no number. `LostWa
 If a manifest may have been visible, a reader may have sent its numbers out, and a read leaves no trace. Giving them out again may repeat them, and keeping them
 may leave a gap. Reckon takes the gap and names it. The same test shows it.
 
+## A commit counts after its deadline
+
+[The proof](bug-commit-long-after-deadline.md) was checked again, now that a commit is told only after its entry in the logbook. A leader could fail a late commit that has no entry. But the
+entry is then the last step, and its write can land late just as a proposal can. That would throw finished nights away and leave the limit. `AcrossLeadersTest` shows it.
+
+## A failing check hides a doubled key
+
+Checks and indexes run side by side, and the first error ends the run. Reporting whichever came first would make the exit code a matter of timing, so the checks always win.
+For the index to win, every run with a failing check would have to be computed once more without its checks. Either way nothing is published. `LedgerLimitsTest` shows it.
+
+## A reader without a plan holds up all later runs
+
+Its SQL cannot be bound, so nothing tells what else it reads or writes. Letting runs pass it would change which nights it sees. It matters only while
+[the run before it is stuck](passing-a-stuck-run.md). `LedgerLimitsTest` shows it.
+
 ## On S3 the files of a lost ledger's open run stay
 
 Attempts write the published files themselves. A backup that ran during a night can hold all of its files without its entry or manifest, though it was published

@@ -376,8 +376,10 @@ public final class Custody {
             if (!(standing instanceof Standing.InStep(Logbook.Entry last))) {
                 return Later.of(false);
             }
-            List<Amendment.Batch> batches = amendments.isEmpty() ? List.of() :
-                    List.of(new Amendment.Batch(last.mark().epoch(), last.mark().entry() + 1, amendments));
+            List<Amendment.Batch> batches = amendments.isEmpty()
+                    ? List.of()
+                    : List.of(
+                            new Amendment.Batch(last.mark().epoch(), last.mark().entry() + 1, amendments));
             return term.ask(new Request.Amend(last, batches))
                     .then(entry -> entry.isEmpty()
                             ? Later.of(false)

@@ -1,11 +1,10 @@
 package reckon.commit;
 
-import reckon.plan.ReckonException;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.raft.Outcome;
@@ -136,10 +136,12 @@ final class Publications {
     /** What lies in one run's way fails the pass only at its end. */
     private Later<Done> publishEach(List<Publication> entered) {
         List<ReckonException> failures = new ArrayList<>();
-        return Later.each(entered, run -> publishInItsTurn(run).recover(ReckonException.class, e -> {
-                    failures.add(e);
-                    return e.kind().isOfTheStore() ? Later.failed(e) : Later.done();
-                }))
+        return Later.each(
+                        entered,
+                        run -> publishInItsTurn(run).recover(ReckonException.class, e -> {
+                            failures.add(e);
+                            return e.kind().isOfTheStore() ? Later.failed(e) : Later.done();
+                        }))
                 .then(_ -> failures.isEmpty() ? Later.done() : Later.failed(failures.getFirst()));
     }
 
@@ -198,7 +200,9 @@ final class Publications {
     }
 
     private Later<Done> makeAgain(Receipt run, List<OutputFile> missing) {
-        lostById.put(run.runId(), lostById.getOrDefault(run.runId(), LostFiles.of(run)).foundAt(term.now.millis()));
+        lostById.put(
+                run.runId(),
+                lostById.getOrDefault(run.runId(), LostFiles.of(run)).foundAt(term.now.millis()));
         term.effects.warn("Run %s is committed, and %s".formatted(run.key(), LostFiles.describe(missing)), null);
         return term.read(view -> view.execution(run.runId()))
                 .map(last -> term.ask(new Request.HoldPlace(run))

@@ -1,12 +1,12 @@
 package reckon.commit;
 
-import java.util.HashSet;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reckon.commit.Later.Done;
 import reckon.ledger.Command;
@@ -160,7 +159,8 @@ public final class Recovery {
                         .then(last -> enterLost(last, before, contents))
                         .then(last -> finishUnknown(before, contents, last.series())
                                 .then(_ -> {
-                                    SortedMap<String, Long> ends = endsOf(Lists.filter(news, this::hasEnded), last.series());
+                                    SortedMap<String, Long> ends =
+                                            endsOf(Lists.filter(news, this::hasEnded), last.series());
                                     return ends.equals(last.series())
                                             ? Later.of(last)
                                             : write(new Request.Append(last, ends, null));
@@ -369,15 +369,15 @@ public final class Recovery {
         news.addAll(unknown);
         news.sort(orderOf(entries.receipts()));
         return Later.each(List.copyOf(lastEntries.values()), entry -> {
-                    Receipt run = Objects.requireNonNull(entry.run());
-                    if (run.retention() == Retention.VOID) {
-                        return term.ask(new Request.Retire(run));
-                    }
-                    return Later.onlyIf(
-                            !found.contains(run.runId()) && !contents.isDamaged(run.key()),
-                            () -> term.ask(new Request.FilesOf(entry))
-                                    .then(files -> finish(new Publication(run, files), shown)));
-});
+            Receipt run = Objects.requireNonNull(entry.run());
+            if (run.retention() == Retention.VOID) {
+                return term.ask(new Request.Retire(run));
+            }
+            return Later.onlyIf(
+                    !found.contains(run.runId()) && !contents.isDamaged(run.key()),
+                    () -> term.ask(new Request.FilesOf(entry))
+                            .then(files -> finish(new Publication(run, files), shown)));
+        });
     }
 
     /**
@@ -391,7 +391,9 @@ public final class Recovery {
                         ? Later.of(true)
                         : term.ask(new Request.MissingFiles(receipt.runId(), run.files()))
                                 .then(missing -> missing.isEmpty()
-                                        ? term.ask(new Request.Publish(run)).run(visible -> Collections.replaceAll(news, receipt, visible)).map(_ -> false)
+                                        ? term.ask(new Request.Publish(run))
+                                                .run(visible -> Collections.replaceAll(news, receipt, visible))
+                                                .map(_ -> false)
                                         : Later.of(!receipt.drawn().isEmpty() && !receipt.isCountedIn(shown))))
                 .run(staysCommitted -> {
                     if (staysCommitted) {

@@ -1,12 +1,12 @@
 package reckon.commit;
 
-import reckon.ledger.Run;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
 import reckon.ledger.Token;
 
 /**

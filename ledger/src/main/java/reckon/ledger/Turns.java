@@ -61,10 +61,12 @@ final class Turns {
      * together, but not a run and its replacement, nor those of earlier releases.
      */
     Optional<Run> commitBefore(Run run) {
-        List<String> replaced = Lists.map(book.published().lineFrom(run.profile().replaces()), Run::id);
+        List<String> replaced =
+                Lists.map(book.published().lineFrom(run.profile().replaces()), Run::id);
         return committed()
                 .takeWhile(first -> !first.id().equals(run.id()))
-                .filter(first -> replaced.contains(first.id()) || conflict(first, run).isPresent())
+                .filter(first ->
+                        replaced.contains(first.id()) || conflict(first, run).isPresent())
                 .findFirst();
     }
 

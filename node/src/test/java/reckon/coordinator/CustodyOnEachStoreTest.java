@@ -1,11 +1,11 @@
 package reckon.coordinator;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -194,7 +194,9 @@ class CustodyOnEachStoreTest {
         }
         try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
             rebuilt.recover(false);
-            assertThat(rebuilt.majority.read(LedgerView::runs)).extracting(Run::key).containsExactly("monday", "tuesday");
+            assertThat(rebuilt.majority.read(LedgerView::runs))
+                    .extracting(Run::key)
+                    .containsExactly("monday", "tuesday");
             assertThat(rebuilt.bill("wednesday")).isEqualTo(5);
         }
     }

@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.plan.RunProfile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -32,6 +31,7 @@ import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.peers.Role;
 import reckon.plan.Publication;
+import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.raft.LedgerConfig;
 import reckon.raft.LedgerListener;
@@ -122,7 +122,8 @@ public final class Keeper implements AutoCloseable {
 
     private String admit(String key, boolean draws, RunProfile profile) {
         long now = System.currentTimeMillis();
-        Reply admitted = majority.require(new Command.Admit(key, key + now, draws, now, 0, new byte[1], profile, List.of()));
+        Reply admitted =
+                majority.require(new Command.Admit(key, key + now, draws, now, 0, new byte[1], profile, List.of()));
         return ((Reply.Admitted) admitted).run().id();
     }
 

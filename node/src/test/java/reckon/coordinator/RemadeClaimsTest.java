@@ -82,7 +82,9 @@ class RemadeClaimsTest {
             Publication second = written(commit(keeper, shelf, 1), shelf);
 
             shelf.open().publish(written(first, shelf));
-            keeper.custody.publish(second).ifPresent(mark -> keeper.majority.require(new Command.MarkPublished(id, mark)));
+            keeper.custody
+                    .publish(second)
+                    .ifPresent(mark -> keeper.majority.require(new Command.MarkPublished(id, mark)));
             publisher.start();
 
             Keeper.await(() -> keeper.run("night").state() == Run.State.PUBLISHED);

@@ -18,8 +18,8 @@ import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.RunProfile;
-import reckon.plan.index.IndexUse;
 import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.index.IndexUse;
 
 /** A committed run that has lost its files holds up only the runs that depend on it, in a folder and on S3. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -62,7 +62,12 @@ class StuckRunTest {
             commit(keeper, "other", Map.of("FEE", 1L), null);
             publishUntilVisible(keeper, "other");
             assertThat(runsOf(keeper))
-                    .containsExactly("stuck COMMITTED", "stuck-b COMMITTED", "stuck-c COMMITTED", "fees VOID", "other PUBLISHED");
+                    .containsExactly(
+                            "stuck COMMITTED",
+                            "stuck-b COMMITTED",
+                            "stuck-c COMMITTED",
+                            "fees VOID",
+                            "other PUBLISHED");
             assertThat(shelf.open().find("stuck-b")).isEmpty();
 
             keeper.custody.makeVoid(stuck.receipt());

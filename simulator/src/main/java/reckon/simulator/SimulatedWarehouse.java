@@ -1,9 +1,9 @@
 package reckon.simulator;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -105,7 +105,8 @@ final class SimulatedWarehouse {
             case Request.Find(var key) -> Optional.ofNullable(visibleByKey.get(key));
             case Request.Publish(var run) -> {
                 publish(run);
-                yield Objects.requireNonNull(visibleByKey.get(run.receipt().key())).receipt();
+                yield Objects.requireNonNull(visibleByKey.get(run.receipt().key()))
+                        .receipt();
             }
             case Request.Bar(var run) -> bar(run);
             case Request.IsBarred(var run) -> barredKeys.contains(run.key());

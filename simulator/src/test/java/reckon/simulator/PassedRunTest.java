@@ -58,7 +58,8 @@ class PassedRunTest {
             for (int run = 0; run < 8; run++) {
                 simulation.events.after(
                         random.nextDouble(STORM_SECONDS / 2),
-                        () -> unrelated.add(simulation.submit(plan, random.nextInt(4) > 0, "S" + random.nextInt(3), Terms.NORMAL)));
+                        () -> unrelated.add(
+                                simulation.submit(plan, random.nextInt(4) > 0, "S" + random.nextInt(3), Terms.NORMAL)));
             }
             store.sparedKey = stuck.key;
             store.strikeWithin(STORM_SECONDS);
@@ -81,9 +82,10 @@ class PassedRunTest {
             simulation.passage = (_, request) -> {
                 if (request instanceof Request.Publish(var run)) {
                     simulation.store.staging.clear();
-                    simulation.taskFailure = job -> job.run().startsWith(run.receipt().runId())
-                            ? new ReckonException(ReckonException.Kind.DATA, "The input has changed")
-                            : null;
+                    simulation.taskFailure = job ->
+                            job.run().startsWith(run.receipt().runId())
+                                    ? new ReckonException(ReckonException.Kind.DATA, "The input has changed")
+                                    : null;
                 }
                 return Passage.PROMPT;
             };
@@ -96,7 +98,8 @@ class PassedRunTest {
             String own = simulation.consensus.view().ledgerId() + "-";
             List<String> learnt =
                     Lists.filter(Lists.map(simulation.consensus.view().runs(), Run::id), id -> !id.startsWith(own));
-            List<String> entered = Lists.distinct(Lists.map(simulation.store.read(null).receipts(), Receipt::runId));
+            List<String> entered =
+                    Lists.distinct(Lists.map(simulation.store.read(null).receipts(), Receipt::runId));
             assertThat(learnt).as("seed %d", seed).isEqualTo(Lists.filter(entered, learnt::contains));
         }
     }

@@ -1,17 +1,17 @@
 package reckon.simulator;
 
-import reckon.plan.Lists;
-import java.util.function.Predicate;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import reckon.commit.Recovery;
 import reckon.commit.Request;
 import reckon.commit.Standing;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.ReckonException;
 
@@ -171,7 +171,8 @@ final class RandomStore {
     private void makeVoid(SimulatedCoordinator leader, Predicate<String> isMeant) {
         List<Publication> waiting = Lists.filter(
                 simulation.consensus.view().unpublished(),
-                run -> !run.receipt().key().equals(sparedKey) && isMeant.test(run.receipt().runId()));
+                run -> !run.receipt().key().equals(sparedKey)
+                        && isMeant.test(run.receipt().runId()));
         if (!waiting.isEmpty()) {
             fire("void " + waiting.getFirst().receipt().key());
             leader.handle(() -> leader.commit((machine, now) -> machine.errand(

@@ -1,9 +1,9 @@
 package reckon.warehouse;
 
-import reckon.plan.Receipt;
 import java.util.List;
 import reckon.plan.Lists;
 import reckon.plan.Publication;
+import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;

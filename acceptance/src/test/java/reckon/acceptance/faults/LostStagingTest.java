@@ -64,17 +64,23 @@ class LostStagingTest {
             cluster.bill("sunday", "OLD");
             holdAfterCommit(cluster);
             Files.move(cluster.input.resolve("monday.csv"), folder.resolve("monday.csv"));
-            assertThat(endOf(cluster, "rates", "CREATE TABLE rates AS SELECT 7 AS cents")).isEqualTo("published");
+            assertThat(endOf(cluster, "rates", "CREATE TABLE rates AS SELECT 7 AS cents"))
+                    .isEqualTo("published");
             loseStaging();
             cluster.awaitRun("monday", "waiting_for", "reckon void monday");
 
-            cluster.submit("sum", "CREATE TABLE total AS SELECT count(*) AS n FROM 'published/*day/bills/*.parquet'", Map.of());
+            cluster.submit(
+                    "sum",
+                    "CREATE TABLE total AS SELECT count(*) AS n FROM 'published/*day/bills/*.parquet'",
+                    Map.of());
             cluster.call("series", "start", "FEE", "40").expect(0);
             cluster.submit("fees", FEES, Map.of());
             assertThat(Outpost.firstOf(cluster.awaitEnd("fees"), "FEE")).isEqualTo(41);
             cluster.call("output", "fees").expect(0);
             for (String held : List.of("tuesday", "sum")) {
-                assertThat(cluster.awaitRun(held, "waiting_for", "reckon void monday").path("state").asString())
+                assertThat(cluster.awaitRun(held, "waiting_for", "reckon void monday")
+                                .path("state")
+                                .asString())
                         .isEqualTo("queued");
             }
 
@@ -82,8 +88,11 @@ class LostStagingTest {
             Files.move(folder.resolve("monday.csv"), cluster.input.resolve("monday.csv"));
             cluster.coordinator.start();
             cluster.awaitRun("sum", "state", "published");
-            assertThat(bills()).containsExactlyInAnyOrder("1,sunday-a", "2,sunday-b", "1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
-            assertThat(RunningCluster.rows("FROM '" + warehouse() + "/sum/total/*.parquet'")).containsExactly("6");
+            assertThat(bills())
+                    .containsExactlyInAnyOrder(
+                            "1,sunday-a", "2,sunday-b", "1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
+            assertThat(RunningCluster.rows("FROM '" + warehouse() + "/sum/total/*.parquet'"))
+                    .containsExactly("6");
         }
     }
 

@@ -1,6 +1,5 @@
 package reckon.acceptance.faults;
 
-import reckon.coordinator.custody.Founding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +27,7 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
+import reckon.coordinator.custody.Founding;
 import reckon.gate.GateMessage;
 import reckon.gate.WorkerGate;
 import reckon.plan.WarehouseMark;
@@ -292,8 +292,12 @@ class WarehouseIdentityTest {
         Path warehouse = folder.resolve("warehouse");
         try (Outpost cluster = Outpost.on(folder, warehouse)) {
             Path sql = Files.writeString(folder.resolve("report.sql"), "CREATE TABLE t AS SELECT 1 AS n");
-            cluster.call("run", sql, "--input", cluster.input, "--key", "monday").expect(0);
-            FileUtils.copyDirectory(warehouse.toFile(), folder.resolve("backup").toFile(), file -> !file.getName().startsWith("draft-"));
+            cluster.call("run", sql, "--input", cluster.input, "--key", "monday")
+                    .expect(0);
+            FileUtils.copyDirectory(
+                    warehouse.toFile(),
+                    folder.resolve("backup").toFile(),
+                    file -> !file.getName().startsWith("draft-"));
             cluster.call("namespace", "create", "billing", "*").expect(0);
             cluster.coordinator.kill();
             Files.move(warehouse, folder.resolve("lost"));
@@ -301,7 +305,10 @@ class WarehouseIdentityTest {
             cluster.coordinator.start();
 
             assertThatThrownBy(() -> cluster.submit("tuesday", "INV")).hasMessageContaining("is an older copy");
-            assertThat(cluster.call("coordinator", "recover", "--accept-loss").expect(0).err()).contains("namespaces");
+            assertThat(cluster.call("coordinator", "recover", "--accept-loss")
+                            .expect(0)
+                            .err())
+                    .contains("namespaces");
             cluster.call("namespace", "create", "billing", "*").expect(0);
 
             Files.writeString(warehouse.resolve(".reckon/namespaces/billing"), "\1damaged");

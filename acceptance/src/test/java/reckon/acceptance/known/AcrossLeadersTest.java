@@ -46,14 +46,17 @@ class AcrossLeadersTest {
 
     /** The entry is one that its leader proposed in time, just as it lost its majority. */
     @Test
-    void aCommitThatWasProposedInTimeCountsAfterItsDeadline() {
+    void noCommitCountsAfterItsDeadline() {
         LedgerState ledger = new LedgerState();
         ledger.apply(0, 1, new Command.Identify("id"));
         long longAgo = 1;
         Reply admitted = ledger.apply(1, 1, new Command.Admit("night", "a", false, 0, longAgo, new byte[0]));
         String id = ((Reply.Admitted) admitted).run().id();
         ledger.apply(2, 1, new Command.Publish(id, 1, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
-        assertThat(ledger.view().run("night").orElseThrow().state()).isEqualTo(Run.State.COMMITTED);
+        Run.State state = ledger.view().run("night").orElseThrow().state();
+        assertThat(state).isIn(Run.State.COMMITTED, Run.State.FAILED);
+        ExpectedToFail.because(
+                "a proposal cannot be recalled", () -> assertThat(state).isEqualTo(Run.State.FAILED));
     }
 
     private static Client clientOf(RunningCluster cluster) throws IOException {

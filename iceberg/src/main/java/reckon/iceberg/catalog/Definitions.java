@@ -1,10 +1,10 @@
 package reckon.iceberg.catalog;
 
-import reckon.plan.ReckonException;
 import java.util.List;
 import java.util.Optional;
 import reckon.plan.Lists;
 import reckon.plan.PublishedPath;
+import reckon.plan.ReckonException;
 import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 

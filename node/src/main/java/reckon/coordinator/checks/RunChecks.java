@@ -1,6 +1,5 @@
 package reckon.coordinator.checks;
 
-import reckon.warehouse.Logbook;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +20,7 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
 import reckon.warehouse.FileVersion;
 import reckon.warehouse.LateChecksums;
+import reckon.warehouse.Logbook;
 import reckon.warehouse.TrialOutput;
 import reckon.warehouse.Warehouse;
 
@@ -162,7 +162,8 @@ public final class RunChecks {
             if (!new Logbook(warehouse).isThere()) {
                 throw new ReckonException(
                         ReckonException.Kind.DATA,
-                        "The warehouse %s is empty or not mounted.".formatted(services.warehouseAddress()), e);
+                        "The warehouse %s is empty or not mounted.".formatted(services.warehouseAddress()),
+                        e);
             }
             return e.getMessage();
         }

@@ -1,6 +1,5 @@
 package reckon.coordinator.custody;
 
-import reckon.warehouse.Warehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import reckon.net.Credentials;
 import reckon.net.Sha256;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
+import reckon.warehouse.Warehouse;
 
 /**
  * A new ledger that finds no warehouse founds one, and starts every series at 1. These are the signs that the real one is

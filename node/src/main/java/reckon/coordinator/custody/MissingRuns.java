@@ -1,6 +1,5 @@
 package reckon.coordinator.custody;
 
-import reckon.warehouse.Logbook;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.Collections;
@@ -14,6 +13,7 @@ import reckon.plan.Lists;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Contents;
+import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 
 /** The runs that the ledger has published and the warehouse does not have. Safe for any thread. */

@@ -65,7 +65,9 @@ public record IndexUse(
 
     /** For a run that draws numbers. */
     public boolean mayDrawFrom(String name) {
-        return !namesSeries() || series.contains(name) || seriesPrefixes.stream().anyMatch(name::startsWith);
+        return !namesSeries()
+                || series.contains(name)
+                || seriesPrefixes.stream().anyMatch(name::startsWith);
     }
 
     private boolean beginsANameOf(IndexUse other) {
