@@ -353,8 +353,30 @@ public final class Indexes {
         return kinds.keySet().stream().anyMatch(kind -> kind.contains(index) && !Collections.disjoint(kind, others));
     }
 
-    /** What {@code claimed} showed to the run, as far as those claims are still there. */
+    /** What {@code claimed} showed to the run, but for {@link #amendedBefore}. */
     public List<IndexHistory.Held> seenBy(Run run, String index) {
+        return entriesBefore(run, index)
+                .flatMap(entry -> heldBy(index, entry.run.key()).stream())
+                .toList();
+    }
+
+    /** The keys of the runs for which {@code claimed} may have shown the run other claims. Amendments have no time. */
+    public List<String> amendedBefore(Run run) {
+        return run.profile().use().claimed().stream()
+                .flatMap(index -> entriesBefore(run, index))
+                .filter(entry -> entry.claims == null
+                        ? entry.origin == Origin.FORGOTTEN
+                        : !declaredAsMany(entry.run, entry.claims))
+                .map(entry -> entry.run.key())
+                .toList();
+    }
+
+    private static boolean declaredAsMany(Run run, Claims held) {
+        return run.profile().use().claims().stream()
+                .anyMatch(own -> own.index().equals(held.index()) && own.count() == held.count());
+    }
+
+    private Stream<Entry> entriesBefore(Run run, String index) {
         List<Run> earlier = runs.inTurns().stream()
                 .takeWhile(other -> !other.key().equals(run.key()))
                 .toList();
@@ -363,8 +385,7 @@ public final class Indexes {
                 .forEach(each -> runs.lineFrom(each.profile().replaces()).forEach(old -> replaced.add(old.key())));
         return earlier.stream()
                 .filter(other -> run.profile().use().claimed().contains(index) && !replaced.contains(other.key()))
-                .flatMap(other -> heldBy(index, other.key()).stream())
-                .toList();
+                .flatMap(other -> entryOf(index, other.key()).stream());
     }
 
     /** The standing runs that have no entry in the index, or a skip, oldest first. */

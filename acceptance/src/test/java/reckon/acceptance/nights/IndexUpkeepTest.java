@@ -402,6 +402,29 @@ class IndexUpkeepTest {
         assertThat(office.adopt(sql, "--run=$own-second").expect(2).err()).contains("--unverified");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ORDER BY id LIMIT 3"})
+    void aNightIsRebuiltWithoutTheClaimsThatItReadOnlyOnTheOperatorsWord(String cap) throws IOException {
+        String sql = IDS.replace(";", " ANTI JOIN claimed('$own') USING (id) " + cap + ";") + INDEX;
+        office.publish("earlier", sql);
+        office.write("in.parquet", "FROM range(6) t(id)");
+        office.publish("first", sql);
+        office.retire("first");
+        office.forgetAll();
+        assertThat(office.adopt(sql, "--run=$own-first").expect(2).err())
+                .contains("such as '" + office.key("earlier"), "--unverified");
+        office.adopt(sql, "--run=$own-first", "--unverified").expect(0);
+    }
+
+    @Test
+    void anAdoptedNightThatWasReplacedIsBuiltAgain() {
+        office.publish("first", IDS);
+        office.adoptRuns(IDS + INDEX, "first").expect(0);
+        office.publish("first-b", IDS + INDEX, "replaces", office.key("first"));
+        office.forgetAll();
+        office.adoptRuns(IDS + INDEX, "first").expect(0);
+    }
+
     @Test
     void theAdvisedCommandWorksAsPrinted() throws IOException {
         office.publish("first", IDS);

@@ -94,7 +94,9 @@ final class AdoptionRequest {
     private boolean isRebuiltByKey(Run run, String name) {
         return !wish.skip()
                 && run.key().equals(name)
-                && !run.profile().use().claims().isEmpty();
+                && names.stream()
+                        .flatMap(index -> before.indexes().entriesOf(index).stream())
+                        .anyMatch(entry -> entry.run().equals(run) && entry.origin() != Indexes.Origin.SKIPPED);
     }
 
     Outcome perform() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -64,10 +65,13 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
      * What a rebuilt run sees, and what it must match.
      *
      * @param compared the tables that the keys' preamble compares, by position
+     * @param onOtherCount hears that the run had claimed more or fewer keys, and throws unless that may be
      */
     record Scene(
-            Function<String, IndexHistory> claimed, UnaryOperator<PublishedView> published, List<String> compared) {
-        static final Scene NONE = new Scene(IndexHistory::empty, UnaryOperator.identity(), List.of());
+            Function<String, IndexHistory> claimed, UnaryOperator<PublishedView> published, List<String> compared, Consumer<String> onOtherCount) {
+        static final Scene NONE = new Scene(IndexHistory::empty, UnaryOperator.identity(), List.of(), complaint -> {
+ throw AdoptionRequest.mistake(complaint);
+ });
     }
 
     Keys ofTables(Run run, String query) {
@@ -188,12 +192,14 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
 
     /** A run that declared the index has recorded how many keys it had. */
     void requireItsCount(String key, Claims rebuilt) {
+        compareCounts(key, rebuilt, Scene.NONE);
+    }
+
+    private void compareCounts(String key, Claims rebuilt, Scene scene) {
         for (Claims own :
                 admission.visibleRuns().find(key).orElseThrow().profile().use().claims()) {
             if (own.index().equals(rebuilt.index()) && own.count() != rebuilt.count()) {
-                throw new ReckonException(
-                        USAGE,
-                        "Run '%s' claimed %d key(s) in %s, and this would give it %d."
+                scene.onOtherCount.accept("Run '%s' claimed %d key(s) in %s, and this would give it %d."
                                 .formatted(key, own.count(), own.index(), rebuilt.count()));
             }
         }
@@ -238,7 +244,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
             List<OutputFile> own = ofTable(files, AdoptionSql.tableOf(adoptions.size()));
             String folder = folderOf(target.index, key, adoptions.size());
             Claims claims = Claims.of(target.index, each.getValue(), folder, own);
-            requireItsCount(each.getKey().run(), claims);
+            compareCounts(each.getKey().run(), claims, scene);
             folders.put(folder, own);
             adoptions.add(new Amendment.Adopted(
                     each.getKey().run(), claims, twice == 0 ? null : new Amendment.Duplicates(twice, key)));

@@ -37,7 +37,7 @@ record PastView(Run run, PublishedRuns then, List<Run> gone) {
                                 && !isThere(other, builder)));
     }
 
-    private static boolean isThere(Run run, ClaimBuilder builder) {
+    static boolean isThere(Run run, ClaimBuilder builder) {
         try {
             return run.hasTables() && !builder.tablesOf(run).isEmpty();
         } catch (ReckonException e) {

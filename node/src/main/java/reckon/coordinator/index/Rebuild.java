@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
@@ -37,6 +38,7 @@ import reckon.plan.night.Night;
 import reckon.sql.Sql;
 import reckon.sql.dialect.Clock;
 import reckon.sql.index.AdoptionSql;
+import reckon.sql.index.ClaimedKeys;
 import reckon.sql.index.Declarations;
 import reckon.sql.index.KeyOrigins;
 import reckon.sql.script.Fragment;
@@ -56,10 +58,34 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         Pipeline pipeline = builder.bind(request, admitted, past::shownBy);
         // A restore loses a night's tables and records with its claims. Its very request needs none of them as proof.
         boolean isProved = isItsVeryRequest(run, pipeline.sources()) && dependsOnlyOnItsRequest(pipeline, past);
-        new Rebuild(builder, request, unverified || isProved, warnings).adopt(run, names, pipeline, past);
+        Optional<String> doubt = doubtAboutClaimed(run);
+        if (doubt.isPresent() && choosesAmongRows(pipeline, names) && !PastView.isThere(run, builder)) {
+            goOnWithout(doubt.get() + " With other claims, this pipeline may choose other rows than it billed.");
+        }
+        Consumer<String> onOtherCount = complaint -> {
+            require(doubt.isPresent() && isItsVeryRequest(run, pipeline.sources()), complaint);
+            goOnWithout(complaint + " " + doubt.orElseThrow());
+        };
+        new Rebuild(builder, request, unverified || isProved, warnings)
+                .adopt(run, names, pipeline, past, onOtherCount);
     }
 
-    private void adopt(Run run, List<String> names, Pipeline pipeline, PastView past) {
+    private Optional<String> doubtAboutClaimed(Run run) {
+        return builder.admission().visibleRuns().indexes().amendedBefore(run).reversed().stream()
+                .findFirst()
+                .map(latest -> ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
+                                + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first.")
+                        .formatted(run.key(), latest));
+    }
+
+    private boolean choosesAmongRows(Pipeline pipeline, List<String> indexes) {
+        List<Integer> readers = ClaimedKeys.linesOfReaders(request.sql());
+        KeyOrigins origins = new KeyOrigins(pipeline.steps());
+        return Declarations.of(request.file(), request.sql()).indexedTables().entrySet().stream()
+                .anyMatch(table -> indexes.contains(table.getKey()) && origins.choosesAmongRows(table.getValue(), readers));
+    }
+
+    private void adopt(Run run, List<String> names, Pipeline pipeline, PastView past, Consumer<String> onOtherCount) {
         requireItsInput(run, pipeline.sources());
         for (UniqueIndex index : Lists.filter(pipeline.indexes(), each -> names.contains(each.name()))) {
             boolean isConstant =
@@ -67,12 +93,12 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             if (isConstant && unrecordedVariables(run).isEmpty()) {
                 new ConstantClaims(builder, request).adopt(Map.of(run.key(), index.claims()));
             } else {
-                build(run, pipeline, index, past);
+                build(run, pipeline, index, past, onOtherCount);
             }
         }
     }
 
-    private void build(Run run, Pipeline pipeline, UniqueIndex index, PastView past) {
+    private void build(Run run, Pipeline pipeline, UniqueIndex index, PastView past, Consumer<String> onOtherCount) {
         String indexed =
                 Declarations.of(request.file(), request.sql()).indexedTables().getOrDefault(index.name(), "");
         require(
@@ -112,7 +138,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 target,
                 Map.of(keys, index.columns()),
                 request,
-                new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared));
+                new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared, onOtherCount));
     }
 
     private IndexHistory seenBy(Run run, String name, Pipeline pipeline) {

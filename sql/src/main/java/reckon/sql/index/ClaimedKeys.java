@@ -1,7 +1,11 @@
 package reckon.sql.index;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import reckon.sql.script.Script;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -38,6 +42,19 @@ public final class ClaimedKeys {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** The lines of the statements that read an index, themselves or through another. */
+    public static List<Integer> linesOfReaders(String sql) {
+        Set<String> readers = new HashSet<>(Set.of(FUNCTION));
+        List<Integer> lines = new ArrayList<>();
+        for (Definition statement : Script.parse(sql)) {
+            if (!Collections.disjoint(Definition.mentionedIn(List.of(statement)), readers)) {
+                readers.add(statement.key());
+                lines.add(statement.line());
+            }
+        }
+        return lines;
     }
 
     /** The statements with a subquery in place of each call. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
@@ -60,10 +61,7 @@ public final class KeyOrigins {
     /** Whether a random value decides which rows the step has. */
     public boolean picksByChance(String name) {
         Set<Column> chance = Derived.fromChance(steps);
-        Set<String> picking = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        for (Step step : steps) {
-            if (step.body().operators().anyMatch(rel -> switch (rel) {
-                case Rel.Read read -> picking.contains(read.step());
+        return restsOn(name, (_, rel) -> switch (rel) {
                 case Rel.Filter filter -> Derived.readsAChoice(filter.predicate(), chance);
                 case Rel.Join join ->
                     Derived.readsAChoice(join.condition(), chance)
@@ -75,11 +73,34 @@ public final class KeyOrigins {
                     SortKey.columnsOf(dedup.orderBy()).stream().anyMatch(chance::contains);
                 case Rel.Opaque opaque -> opaque.makesChoice();
                 default -> false;
-            })) {
-                picking.add(step.name());
+        });
+    }
+
+    /**
+     * Whether one row can decide over another, so that the step may get as many keys, but others, from fewer rows.
+     *
+     * @param lines of the statements that count
+     */
+    public boolean choosesAmongRows(String name, List<Integer> lines) {
+        return restsOn(name, (step, rel) -> lines.contains(step.line()) && switch (rel) {
+            case Rel.Limit _, Rel.Dedup _, Rel.Window _ -> true;
+            case Rel.Aggregate aggregate -> !aggregate.calls().isEmpty();
+            case Rel.Opaque opaque -> !opaque.tables().isEmpty();
+            default -> false;
+        });
+    }
+
+    /** Whether the step has such an operator, or reads one that rests on it. */
+    private boolean restsOn(String name, BiPredicate<Step, Rel> wanted) {
+        Set<String> found = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (Step step : steps) {
+            if (step.body()
+                    .operators()
+                    .anyMatch(rel -> wanted.test(step, rel) || (rel instanceof Rel.Read read && found.contains(read.step())))) {
+                found.add(step.name());
             }
         }
-        return picking.contains(name);
+        return found.contains(name);
     }
 
     private static void refuse(List<Column> keys, Set<Column> unsteady, String origin) {
