@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 
@@ -23,19 +26,32 @@ import reckon.plan.night.Night;
 public record Gaps(PublishedRuns published, String index) {
     private record Declaring(String index) {}
 
-    /** The standing runs for which the pipeline is refused. */
+    /** The standing runs for which the pipeline is refused, under some key. */
     public List<Run> before(RunProfile pipeline) {
-        return before(pipeline, List.of(), List.of());
+        return before(null, pipeline, List.of(), List.of());
     }
 
     /**
      * @param drawn the pipeline's series, as far as they are known
      * @param open the undecided runs that were admitted before it
      */
-    List<Run> before(RunProfile pipeline, Collection<String> drawn, List<Run> open) {
+    List<Run> before(@Nullable String key, RunProfile pipeline, Collection<String> drawn, List<Run> open) {
         Judge judge = new Judge(this, pipeline, Look.of(pipeline, drawn));
         List<Run> alike = Lists.filter(Lists.join(withoutClaims(), open), judge::mayBeItsNight);
-        return alike.isEmpty() ? alike : judge.unexcused(alike);
+        return alike.isEmpty() ? alike : judge.unexcused(alike, key);
+    }
+
+    /** For each kind of key among these runs, a pattern that spares the index's own runs and the new one. */
+    Stream<String> patternsFor(List<Run> others, String key) {
+        List<String> own =
+                Lists.join(List.of(key), Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
+        return others.reversed().stream()
+                .map(run -> AdoptAdvice.patternsOf(run.key()))
+                .distinct()
+                .flatMap(patterns -> patterns.stream()
+                        .filter(pattern -> own.stream().noneMatch(each -> FilenameUtils.wildcardMatch(each, pattern)))
+                        .limit(1))
+                .distinct();
     }
 
     /** The standing runs without an entry that look like a run which has declared the index, oldest first. */
@@ -84,13 +100,17 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** A pattern that also matches the index's own nights tells nothing of a later run. */
     private List<String> skippedPatterns() {
-        return published.indexes().skipsIn(index).values().stream()
-                .flatMap(List::stream)
-                .flatMap(skip -> Stream.ofNullable(skip.scope()))
-                .flatMap(scope -> Stream.ofNullable(scope.pattern()))
+        return scopes().flatMap(scope -> Stream.ofNullable(scope.pattern()))
                 .distinct()
                 .filter(pattern -> declaring().stream().noneMatch(run -> matches(run, List.of(pattern))))
                 .toList();
+    }
+
+    private Stream<Amendment.Scope> scopes() {
+        return published.indexes().skipsIn(index).values().stream()
+                .flatMap(List::stream)
+                .flatMap(skip -> Stream.ofNullable(skip.scope()))
+                .distinct();
     }
 
     private static boolean matches(Run run, List<String> patterns) {
@@ -169,23 +189,29 @@ public record Gaps(PublishedRuns published, String index) {
                     && night.input().isEmpty();
         }
 
-        List<Run> unexcused(List<Run> alike) {
+        List<Run> unexcused(List<Run> alike, @Nullable String key) {
             List<Run> unsettled = Lists.filter(alike, run -> !wasPassed(run) && !isSkipped(run));
             if (unsettled.isEmpty()) {
                 return unsettled;
             }
             Map<Look, Boolean> together = new HashMap<>();
-            List<String> patterns = gaps.skippedPatterns();
+            boolean isFirst = gaps.declaring().isEmpty();
+            List<String> patterns = Lists.filter(
+                    gaps.skippedPatterns(),
+                    pattern -> key == null ? !isFirst : !FilenameUtils.wildcardMatch(key, pattern));
+            List<Amendment.Scope> scopes = gaps.scopes()
+                    .filter(scope -> scope.pattern() != null && patterns.contains(scope.pattern()))
+                    .toList();
             List<String> neighbours = gaps.neighbours();
             Predicate<Run> isANeighbours = run -> !Collections.disjoint(gaps.indexesOf(run), neighbours);
             Set<Kind> accustomed =
                     kindsPassedUnnamed(Lists.filter(alike, run -> !matches(run, patterns) && !isANeighbours.test(run)));
             return Lists.filter(
                     unsettled,
-                    run -> gaps.declaring().isEmpty()
-                            ? !isANeighbours.test(run)
+                    run -> isFirst
+                            ? scopes.stream().noneMatch(scope -> covers(scope, run))
                             : (forerunnerBeside(run).isEmpty()
-                                            && !together.computeIfAbsent(Look.of(run), this::beginsASeriesTogetherWith))
+                                            && !together.computeIfAbsent(Look.of(run), this::hasChangedTogetherWith))
                                     || !(isANeighbours.test(run)
                                             || matches(run, patterns)
                                             || accustomed.contains(kindOf(run))));
@@ -197,15 +223,32 @@ public record Gaps(PublishedRuns published, String index) {
                     Look.of(run), look -> gaps.lastDeclaring(earlier -> own.isNoCloserTo(look, earlier)));
         }
 
-        /** Pipelines that shared last month's series come no closer by sharing this month's. */
-        private boolean beginsASeriesTogetherWith(Look run) {
-            return gaps.lastDeclaring(own::differsOnlyInSeriesFrom).stream()
-                    .map(Look::of)
-                    .anyMatch(last -> gaps.withoutClaims().reversed().stream()
-                            .map(Look::of)
-                            .anyMatch(then -> then.differsOnlyInSeriesFrom(run)
+        private boolean covers(Amendment.Scope skip, Run run) {
+            return FilenameUtils.wildcardMatch(run.key(), skip.pattern()) && own.isNoCloserTo(Look.of(run), skip);
+        }
+
+        /** Two pipelines come no closer by both beginning this month's series, or by both getting a new table. */
+        private boolean hasChangedTogetherWith(Look run) {
+            return anyEarlierPair(
+                            own::differsOnlyInSeriesFrom,
+                            (last, then) -> then.differsOnlyInSeriesFrom(run)
                                     && last.sharesASeriesWith(then)
-                                    && (!last.namesASeriesBeyond(then) || own.namesASeriesBeyond(run))));
+                                    && (!last.namesASeriesBeyond(then) || own.namesASeriesBeyond(run)))
+                    || anyEarlierPair(
+                            own::differsOnlyInTablesFrom,
+                            (last, then) -> then.differsOnlyInTablesFrom(run)
+                                    && last.tablesBeyond(then).equals(own.tablesBeyond(run))
+                                    && then.tablesBeyond(last).equals(run.tablesBeyond(own))
+                                    && (!own.sharesASeriesWith(run) || last.sharesASeriesWith(then))
+                                    && (own.hasANameBeyond(run) || run.hasANameBeyond(own)));
+        }
+
+        /** Whether the last such run with the index, and any run without claims, pass the test. */
+        private boolean anyEarlierPair(Predicate<Look> withTheIndex, BiPredicate<Look, Look> test) {
+            return gaps.lastDeclaring(withTheIndex).stream()
+                    .map(Look::of)
+                    .anyMatch(last ->
+                            gaps.withoutClaims().reversed().stream().anyMatch(then -> test.test(last, Look.of(then))));
         }
 
         private boolean wasPassed(Run run) {

@@ -23,13 +23,15 @@ final class IndexRules {
 
     private final Book book;
     private final Indexes indexes;
+    private final String key;
     private final RunProfile profile;
     private final boolean isTrial;
 
     /** The undecided runs that were admitted before this one. */
     private final List<Run> ahead;
 
-    private IndexRules(Book book, RunProfile profile, boolean isTrial, List<Run> ahead) {
+    private IndexRules(Book book, String key, RunProfile profile, boolean isTrial, List<Run> ahead) {
+        this.key = key;
         this.ahead = ahead;
         this.isTrial = isTrial;
         this.book = book;
@@ -45,22 +47,22 @@ final class IndexRules {
         // The loser of two corrections would otherwise be told only that the winner has its keys.
         return Replacements.unlessReplaceable(key, profile, book.published())
                 .filter(refused -> refused.reason() == Reason.ALREADY_REPLACED)
-                .or(() -> new IndexRules(book, profile, isTrial, ahead)
+                .or(() -> new IndexRules(book, key, profile, isTrial, ahead)
                         .judge(profile.use().series()));
     }
 
     /** A trial has held no turn, so its workers have compared with the claims that stood at its start. */
     static Optional<Refused> atEndOfTrial(Book book, RunProfile profile, Collection<String> series) {
-        return new IndexRules(book, profile, true, List.of()).judge(series);
+        return new IndexRules(book, "", profile, true, List.of()).judge(series);
     }
 
     /** @param seen what the run's plan has seen */
-    static Optional<Refused> atCommit(Book book, RunProfile profile, Collection<String> series, List<String> seen) {
+    static Optional<Refused> atCommit(Book book, String key, RunProfile profile, Collection<String> series, List<String> seen) {
         Optional<String> compared = seen.stream()
                 .filter(item -> item.startsWith(Indexes.VERSION_PREFIX))
                 .findFirst();
         return compared.equals(book.published().indexes().versionFor(profile))
-                ? new IndexRules(book, profile, false, List.of()).judge(series)
+                ? new IndexRules(book, key, profile, false, List.of()).judge(series)
                 : Optional.of(
                         new Refused(
                                 Reason.CLAIMS_MOVED,
@@ -136,7 +138,8 @@ final class IndexRules {
 
     /** A trial bills nothing, so it is only warned. */
     private Optional<String> unadopted(String index, Collection<String> series) {
-        List<Run> lacking = isTrial ? List.of() : new Gaps(book.published(), index).before(profile, series, ahead);
+        Gaps gaps = new Gaps(book.published(), index);
+        List<Run> lacking = isTrial ? List.of() : gaps.before(key, profile, series, ahead);
         if (lacking.isEmpty()) {
             return Optional.empty();
         }
@@ -151,6 +154,9 @@ final class IndexRules {
                 .filter(run -> run.state().isUndecided())
                 .map(run -> " Wait until run '%s' has ended.".formatted(run.key()))
                 .limit(1);
+        List<String> patterns = gaps.patternsFor(lacking, key)
+                .limit(NAMED_RUNS)
+                .toList();
         return Optional.of("""
                 %d run(s) with a table name or a series of this pipeline have no claims in the unique index %s, so their rows \
                 could be billed again: '%s'%s.%s
@@ -158,7 +164,7 @@ final class IndexRules {
                     %s
                 For those that billed something else, or may stay unprotected:
                     %6$s --skip
-                To skip another pipeline's later runs too, name them by a pattern that matches none of this one's keys.""".formatted(
+                For another pipeline's, skip its later runs too, by a pattern that matches none of this one's keys%7$s""".formatted(
                         lacking.size(),
                         index,
                         String.join("', '", keys),
@@ -166,7 +172,8 @@ final class IndexRules {
                                 ? " and more (`" + AdoptAdvice.COMMAND + "` lists all, and --run takes a pattern)"
                                 : "",
                         Stream.concat(misspelt, open).collect(Collectors.joining()),
-                        AdoptAdvice.forRuns(keys)));
+                        AdoptAdvice.forRuns(keys),
+ patterns.isEmpty() ? "." : ":\n    " + AdoptAdvice.forRuns(patterns) + " --skip"));
     }
 
     private Optional<String> unguarded(Run run, Collection<String> series) {

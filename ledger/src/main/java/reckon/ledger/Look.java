@@ -63,7 +63,7 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
      * lost all that set the two apart, it may be the run's own pipeline, which has come over to the earlier one's index.
      */
     boolean isNoCloserTo(Look run, Look earlier) {
-        List<String> apart = Lists.filter(List.copyOf(earlier.tables), table -> !run.tables.contains(table));
+        Set<String> apart = earlier.tablesBeyond(run);
         boolean staysApart = !Collections.disjoint(apart, tables)
                 || (earlier.namesASeriesBeyond(run) ? namesASeriesBeyond(run) : apart.isEmpty());
         return staysApart
@@ -90,6 +90,14 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
 
     boolean differsOnlyInSeriesFrom(Look other) {
         return tables.equals(other.tables) && indexes.equals(other.indexes);
+    }
+
+    boolean differsOnlyInTablesFrom(Look other) {
+        return named().equals(other.named()) && indexes.equals(other.indexes);
+    }
+
+    Set<String> tablesBeyond(Look other) {
+        return Set.copyOf(Lists.filter(List.copyOf(tables), table -> !other.tables.contains(table)));
     }
 
     boolean hasANameBeyond(Look other) {

@@ -154,7 +154,7 @@ final class RunSteps {
             drawn.put(name, new Receipt.Numbers(last + 1, last + count, !series.containsKey(name)));
         }
         Optional<Refused> billed = IndexRules.atCommit(
-                book, run.profile(), drawn.keySet(), executionOf(run).seen());
+                book, run.key(), run.profile(), drawn.keySet(), executionOf(run).seen());
         if (billed.isPresent()) {
             turnAway(run, billed.get().message(), publish.summary());
             return billed.get();

@@ -77,7 +77,7 @@ class EditedPipelinesTest {
     }
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seasons", 44));
+        return IntStream.range(0, Integer.getInteger("seasons", 84));
     }
 
     @ParameterizedTest

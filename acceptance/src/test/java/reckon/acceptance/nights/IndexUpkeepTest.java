@@ -172,7 +172,7 @@ class IndexUpkeepTest {
             Wait.until(
                     "the reader is admitted or refused",
                     () -> office.status(office.key("reader"))
-                            .filter(run -> run.has("run_id"))
+                            .filter(run -> !run.path("run_id").asString("").isEmpty() || !run.path("state").asString("").equals("queued"))
                             .isPresent());
             assertThat(office.status(office.key("reader"))
                             .orElseThrow()
@@ -429,19 +429,32 @@ class IndexUpkeepTest {
     void theAdvisedCommandWorksAsPrinted() throws IOException {
         office.publish("first", IDS);
         String edited = IDS + INDEX + "CREATE TABLE $own_report AS SELECT 1 AS n";
-        String advice = office.run("second", edited)
-                .expect(2)
+        paste(commandsIn(office.run("second", edited)).getFirst());
+        office.assertClaimed(edited);
+    }
+
+    @Test
+    void theAdvisedPatternCoversLaterPreviews() throws IOException {
+        String night = IDS.replace(";", " ANTI JOIN claimed('$own') USING (id);") + INDEX;
+        office.publish("night-1", night);
+        office.publish("", IDS, "key", "preview/" + office.key("1"));
+        paste(commandsIn(office.run("night-2", night)).getLast());
+        office.publish("", IDS, "key", "preview/" + office.key("2"));
+        office.publish("night-2", night);
+    }
+
+    private static List<String> commandsIn(Reckon.Result refusal) {
+        return refusal.expect(2)
                 .err()
                 .lines()
                 .map(String::strip)
                 .filter(line -> line.startsWith("reckon index adopt"))
-                .findFirst()
-                .orElseThrow();
+                .toList();
+    }
 
-        Reckon.call(Pattern.compile(" ").splitAsStream(advice).skip(1).toArray())
+    private static void paste(String command) {
+        Reckon.call(Pattern.compile("'? '?").splitAsStream(command).skip(1).toArray())
                 .expect(0);
-
-        office.assertClaimed(edited);
     }
 
     private void await(String key, String field, String value) {

@@ -15,6 +15,16 @@ public final class AdoptAdvice {
         return COMMAND + keys.stream().map(key -> " --run " + quoted(key)).collect(Collectors.joining());
     }
 
+    /** Patterns that the later keys of this key's pipeline are likely to match, the best first. */
+    public static List<String> patternsOf(String key) {
+        return Lists.filter(
+                List.of(
+                        key.replaceFirst("^(\\D*[-_/.: ]).*", "$1*"),
+                        (key.replaceFirst("\\d(.*\\d)?", "*") + "*").replace("**", "*"),
+                        key.replaceAll("\\d", "?")),
+                pattern -> !pattern.equals(key));
+    }
+
     public static String filledIn(String message, String file, List<String> options) {
         String words = String.join(" ", Lists.map(Lists.join(List.of(file), options), AdoptAdvice::quoted));
         return message.replace(COMMAND, COMMAND.replace("FILE", words));

@@ -1,0 +1,7 @@
+# The first user of an index inherited another pipeline's skips
+
+- **Found by** `EditedPipelinesTest`, once it had 84 seeds in place of 44.
+- **How it showed.** Fees adopted its nights into a new index and skipped those of Freight, but never ran with it. Freight then took that name, and billed an old day again.
+- **Cause.** Before an index's first run, a neighbour's runs passed for whoever declared it.
+- **Fix.** That case is deleted. Until then only a skip counts, and only for the pipeline that it was given for.
+- **Test.** Seed 45 of `EditedPipelinesTest`
