@@ -12,9 +12,9 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
-import org.jspecify.annotations.Nullable;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
@@ -43,8 +43,8 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** For each kind of key among these runs, a pattern that spares the index's own runs and the new one. */
     Stream<String> patternsFor(List<Run> others, String key) {
-        List<String> own =
-                Lists.join(List.of(key), Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
+        List<String> own = Lists.join(
+                List.of(key), Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
         return others.reversed().stream()
                 .map(run -> AdoptAdvice.patternsOf(run.key()))
                 .distinct()

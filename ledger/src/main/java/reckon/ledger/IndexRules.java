@@ -57,7 +57,8 @@ final class IndexRules {
     }
 
     /** @param seen what the run's plan has seen */
-    static Optional<Refused> atCommit(Book book, String key, RunProfile profile, Collection<String> series, List<String> seen) {
+    static Optional<Refused> atCommit(
+            Book book, String key, RunProfile profile, Collection<String> series, List<String> seen) {
         Optional<String> compared = seen.stream()
                 .filter(item -> item.startsWith(Indexes.VERSION_PREFIX))
                 .findFirst();
@@ -154,9 +155,7 @@ final class IndexRules {
                 .filter(run -> run.state().isUndecided())
                 .map(run -> " Wait until run '%s' has ended.".formatted(run.key()))
                 .limit(1);
-        List<String> patterns = gaps.patternsFor(lacking, key)
-                .limit(NAMED_RUNS)
-                .toList();
+        List<String> patterns = gaps.patternsFor(lacking, key).limit(NAMED_RUNS).toList();
         return Optional.of("""
                 %d run(s) with a table name or a series of this pipeline have no claims in the unique index %s, so their rows \
                 could be billed again: '%s'%s.%s
@@ -173,7 +172,7 @@ final class IndexRules {
                                 : "",
                         Stream.concat(misspelt, open).collect(Collectors.joining()),
                         AdoptAdvice.forRuns(keys),
- patterns.isEmpty() ? "." : ":\n    " + AdoptAdvice.forRuns(patterns) + " --skip"));
+                        patterns.isEmpty() ? "." : ":\n    " + AdoptAdvice.forRuns(patterns) + " --skip"));
     }
 
     private Optional<String> unguarded(Run run, Collection<String> series) {

@@ -135,7 +135,8 @@ class NeighboursTest {
     }
 
     private void skipAsAdvised(String refusal, RunProfile pipeline) {
-        String command = Lists.filter(refusal.lines().toList(), NAME.asPredicate()).getLast();
+        String command =
+                Lists.filter(refusal.lines().toList(), NAME.asPredicate()).getLast();
         PublishedRuns published = ledger.view().published();
         List<Amendment> skips = new ArrayList<>();
         NAME.matcher(command).results().map(found -> found.group(1)).forEach(name -> {

@@ -215,6 +215,12 @@ class IndexTest {
                 .hasSize(1);
     }
 
+    @Test
+    void aVariableStaysAKeyBesideAFormulaOfTheClockWithItsValue() {
+        String query = "SELECT getvariable('day')::TIMESTAMPTZ AS k, greatest(now(), k) AS until";
+        assertThat(bind(onQuery(query), "UTC").indexes()).hasSize(1);
+    }
+
     private static String onQuery(String query) {
         return OUTPUT + "CREATE VIEW v AS " + query + "; CREATE TEMP TABLE t AS FROM v; CREATE UNIQUE INDEX i ON t (k)";
     }

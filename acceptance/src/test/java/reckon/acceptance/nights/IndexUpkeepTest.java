@@ -172,7 +172,8 @@ class IndexUpkeepTest {
             Wait.until(
                     "the reader is admitted or refused",
                     () -> office.status(office.key("reader"))
-                            .filter(run -> !run.path("run_id").asString("").isEmpty() || !run.path("state").asString("").equals("queued"))
+                            .filter(run -> !run.path("run_id").asString("").isEmpty()
+                                    || !run.path("state").asString("").equals("queued"))
                             .isPresent());
             assertThat(office.status(office.key("reader"))
                             .orElseThrow()

@@ -68,10 +68,13 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
      * @param onOtherCount hears that the run had claimed more or fewer keys, and throws unless that may be
      */
     record Scene(
-            Function<String, IndexHistory> claimed, UnaryOperator<PublishedView> published, List<String> compared, Consumer<String> onOtherCount) {
+            Function<String, IndexHistory> claimed,
+            UnaryOperator<PublishedView> published,
+            List<String> compared,
+            Consumer<String> onOtherCount) {
         static final Scene NONE = new Scene(IndexHistory::empty, UnaryOperator.identity(), List.of(), complaint -> {
- throw AdoptionRequest.mistake(complaint);
- });
+            throw AdoptionRequest.mistake(complaint);
+        });
     }
 
     Keys ofTables(Run run, String query) {
@@ -200,7 +203,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
                 admission.visibleRuns().find(key).orElseThrow().profile().use().claims()) {
             if (own.index().equals(rebuilt.index()) && own.count() != rebuilt.count()) {
                 scene.onOtherCount.accept("Run '%s' claimed %d key(s) in %s, and this would give it %d."
-                                .formatted(key, own.count(), own.index(), rebuilt.count()));
+                        .formatted(key, own.count(), own.index(), rebuilt.count()));
             }
         }
     }

@@ -66,23 +66,24 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             require(doubt.isPresent() && isItsVeryRequest(run, pipeline.sources()), complaint);
             goOnWithout(complaint + " " + doubt.orElseThrow());
         };
-        new Rebuild(builder, request, unverified || isProved, warnings)
-                .adopt(run, names, pipeline, past, onOtherCount);
+        new Rebuild(builder, request, unverified || isProved, warnings).adopt(run, names, pipeline, past, onOtherCount);
     }
 
     private Optional<String> doubtAboutClaimed(Run run) {
         return builder.admission().visibleRuns().indexes().amendedBefore(run).reversed().stream()
                 .findFirst()
-                .map(latest -> ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
-                                + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first.")
-                        .formatted(run.key(), latest));
+                .map(latest ->
+                        ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
+                                        + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first.")
+                                .formatted(run.key(), latest));
     }
 
     private boolean choosesAmongRows(Pipeline pipeline, List<String> indexes) {
         List<Integer> readers = ClaimedKeys.linesOfReaders(request.sql());
         KeyOrigins origins = new KeyOrigins(pipeline.steps());
         return Declarations.of(request.file(), request.sql()).indexedTables().entrySet().stream()
-                .anyMatch(table -> indexes.contains(table.getKey()) && origins.choosesAmongRows(table.getValue(), readers));
+                .anyMatch(table ->
+                        indexes.contains(table.getKey()) && origins.choosesAmongRows(table.getValue(), readers));
     }
 
     private void adopt(Run run, List<String> names, Pipeline pipeline, PastView past, Consumer<String> onOtherCount) {

@@ -4,10 +4,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import reckon.sql.script.Script;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +23,7 @@ import reckon.sql.Sql;
 import reckon.sql.script.Definition;
 import reckon.sql.script.FileReads;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.Script;
 import reckon.sql.script.Token;
 
 /**

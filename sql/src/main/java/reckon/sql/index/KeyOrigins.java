@@ -62,17 +62,15 @@ public final class KeyOrigins {
     public boolean picksByChance(String name) {
         Set<Column> chance = Derived.fromChance(steps);
         return restsOn(name, (_, rel) -> switch (rel) {
-                case Rel.Filter filter -> Derived.readsAChoice(filter.predicate(), chance);
-                case Rel.Join join ->
-                    Derived.readsAChoice(join.condition(), chance)
-                            || join.keys().stream()
-                                    .anyMatch(key -> chance.contains(key.left()) || chance.contains(key.right()));
-                case Rel.Limit limit ->
-                    SortKey.columnsOf(limit.orderBy()).stream().anyMatch(chance::contains);
-                case Rel.Dedup dedup ->
-                    SortKey.columnsOf(dedup.orderBy()).stream().anyMatch(chance::contains);
-                case Rel.Opaque opaque -> opaque.makesChoice();
-                default -> false;
+            case Rel.Filter filter -> Derived.readsAChoice(filter.predicate(), chance);
+            case Rel.Join join ->
+                Derived.readsAChoice(join.condition(), chance)
+                        || join.keys().stream()
+                                .anyMatch(key -> chance.contains(key.left()) || chance.contains(key.right()));
+            case Rel.Limit limit -> SortKey.columnsOf(limit.orderBy()).stream().anyMatch(chance::contains);
+            case Rel.Dedup dedup -> SortKey.columnsOf(dedup.orderBy()).stream().anyMatch(chance::contains);
+            case Rel.Opaque opaque -> opaque.makesChoice();
+            default -> false;
         });
     }
 
@@ -82,12 +80,15 @@ public final class KeyOrigins {
      * @param lines of the statements that count
      */
     public boolean choosesAmongRows(String name, List<Integer> lines) {
-        return restsOn(name, (step, rel) -> lines.contains(step.line()) && switch (rel) {
-            case Rel.Limit _, Rel.Dedup _, Rel.Window _ -> true;
-            case Rel.Aggregate aggregate -> !aggregate.calls().isEmpty();
-            case Rel.Opaque opaque -> !opaque.tables().isEmpty();
-            default -> false;
-        });
+        return restsOn(
+                name,
+                (step, rel) -> lines.contains(step.line())
+                        && switch (rel) {
+                            case Rel.Limit _, Rel.Dedup _, Rel.Window _ -> true;
+                            case Rel.Aggregate aggregate -> !aggregate.calls().isEmpty();
+                            case Rel.Opaque opaque -> !opaque.tables().isEmpty();
+                            default -> false;
+                        });
     }
 
     /** Whether the step has such an operator, or reads one that rests on it. */
@@ -96,7 +97,8 @@ public final class KeyOrigins {
         for (Step step : steps) {
             if (step.body()
                     .operators()
-                    .anyMatch(rel -> wanted.test(step, rel) || (rel instanceof Rel.Read read && found.contains(read.step())))) {
+                    .anyMatch(rel ->
+                            wanted.test(step, rel) || (rel instanceof Rel.Read read && found.contains(read.step())))) {
                 found.add(step.name());
             }
         }
