@@ -245,12 +245,13 @@ public final class PublishedView implements EarlierRuns {
                 .toList();
     }
 
-    /** The indexes that the request has asked for, and that one of these runs is the first to declare. */
+    /** The indexes that the request has asked for, and that one of these runs may be the first to declare. */
     public List<String> indexesAwaitedFrom(List<Run> open) {
         return Lists.filter(
                 List.copyOf(unusedIndexes),
                 index -> open.stream()
-                        .anyMatch(run -> run.profile().use().declared().contains(index)));
+                        .anyMatch(run -> run.isUnplanned()
+                                || run.profile().use().declared().contains(index)));
     }
 
     private Run withManifestRead(Run run) {

@@ -1,0 +1,19 @@
+# A report was refused behind the run that it needs
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Two reports passed if they were submitted after the runs before them had ended, and were refused as bad pipelines while those were open.
+One read `claimed` of an index that a run without a plan was the first to declare. The other summed a column that the running night was the first to publish.
+
+**Cause.** A request that does not bind is queued only if an open run is known to bring the table or index that it lacks. The ledger knows no index of a run without a plan, and no run's columns.
+
+**Fix.** A run without a plan may declare any index, as it may already write any table. Later runs wait behind it anyway, so that holds up nothing more.
+
+**Open: the column.** The simple rule is to queue every request that fails to bind while an open run writes under one of its paths. I decided against it without building it. A report with a
+misspelt column would then wait for the whole night to be told so, and all later runs would wait behind it, which is both commoner and worse than a refusal that a repeat mends.
+The exact fix needs the columns of open runs.
+
+**Open: late files.** Comparing the manual with itself showed that a run without a plan lists its input only at its turn, though the promises say that input is pinned at admission.
+Its sources are known only once it binds, so a fix has to list the paths of the unbound SQL, and store that list with the request. It was not built. Leaving out files by their time of change would trust the sender's clock.
+
+**Test.** `UnplannedRunsTest` has the fix and both open cases.
