@@ -109,20 +109,25 @@ public final class FolderPruning {
                         "Which folders pass the filter depends on the columns of their files, which differ. Name the folders in the path, or give union_by_name = true to read them all.");
             }
             tried.add(kept);
-            sources = pinned(kept, pin);
+            sources = pinned(kept, ReadFields.of(bindings.on(sources)), pin);
         }
         return sources;
     }
 
-    private List<Source> pinned(List<Optional<List<String>>> kept, Function<SourceSpec, Source> pin) {
+    private List<Source> pinned(List<Optional<List<String>>> kept, List<Source> read, Function<SourceSpec, Source> pin) {
         List<SourceSpec> specs = Lists.map(keyed, Keyed::spec);
         for (int i = 0; i < specs.size(); i++) {
-            catalog.keepToFolders(specs.get(i), kept.get(i));
+            catalog.keepToFolders(specs.get(i), kept.get(i), FolderBindings.find(read, specs.get(i)).map(FolderPruning::storedNames).orElse(List.of()));
         }
         catalog.foresee(specs);
         // A source without a wanted row still needs columns.
-        specs.stream().filter(catalog::findsNothing).forEach(spec -> catalog.keepToFolders(spec, Optional.empty()));
+        specs.stream().filter(catalog::findsNothing).forEach(spec -> catalog.keepToFolders(spec, Optional.empty(), List.of()));
         return Lists.map(specs, pin);
+    }
+
+    private static List<String> storedNames(Source source) {
+        List<Source.Field> keys = KeyTypes.keysOf(source);
+        return Lists.map(Lists.filter(source.fields(), field -> !keys.contains(field)), Source.Field::name);
     }
 
     /** One for each source with folders to choose from. They are sought in the last folder, then in a few, then in all. */

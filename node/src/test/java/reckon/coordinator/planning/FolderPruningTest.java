@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -150,6 +151,24 @@ class FolderPruningTest {
                 assertThat(source.fields().get(1).type().sql()).isEqualTo(type);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "1 AS id, 1.5::DOUBLE AS promo LIMIT 0", "1 AS id LIMIT 0"})
+    void aColumnWithoutATypeTonightHasThatOfOtherFolders(String holiday) throws IOException, SQLException {
+        write("n/p=1", "old", "1::BIGINT AS id, 'X10' AS promo");
+        if (holiday.isEmpty()) {
+            // From pyarrow.table({"id": [3, 4], "promo": [None, None]}).
+            Files.copy(
+                    Path.of("src/test/resources/untyped-promo.parquet"),
+                    Files.createDirectories(input.resolve("e/n/p=2")).resolve("quiet.parquet"));
+        } else {
+            write("n/p=2", "quiet", holiday);
+        }
+        Files.writeString(Files.createDirectories(input.resolve("e/n/p=3")).resolve("half.parquet"), "PAR1");
+        Source source = pinned("SELECT promo FROM read_parquet('e/n/*/*.parquet') WHERE p = 2");
+        assertThat(namesIn(source)).isEqualTo("quiet");
+        assertThat(source.fields().get(1).type()).isEqualTo(Type.VARCHAR);
     }
 
     @Test

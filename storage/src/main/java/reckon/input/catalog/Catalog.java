@@ -56,6 +56,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, List<String>> folders = new HashMap<>();
     private final Map<SourceSpec, Map<String, Type>> keyTypes = new ConcurrentHashMap<>();
     private final Map<SourceSpec, Map<String, Set<String>>> keyValues = new ConcurrentHashMap<>();
+    private final Map<SourceSpec, LentTypes> lent = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
@@ -225,8 +226,16 @@ public final class Catalog implements AutoCloseable {
         return new KeyTypes(new ReadOptions(spec, database));
     }
 
-    /** Forgets what was pinned of the source. Without folders, it has them all. */
-    public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some) {
+    /**
+     * Forgets what was pinned of the source. Without folders, it has them all.
+     *
+     * @param read the stored columns that need a type, even if these folders give them none
+     */
+    public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
+        lent.remove(spec);
+        if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
+            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> shared.survey(new SurveyRequest(input, spec))));
+        }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);
     }
@@ -382,7 +391,7 @@ public final class Catalog implements AutoCloseable {
         links.requireOneValue(keys);
         folderKeys.put(spec, keys);
 
-        List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
+        List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
         doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {

@@ -50,6 +50,16 @@ final class SharedFields {
             List<Survey> surveys,
             List<Source.Field> partitions,
             ReadOptions options) {
+        return of(format, files, surveys, partitions, options, Optional.empty());
+    }
+
+    static List<Source.Field> of(
+            Format format,
+            List<AgreedFile> files,
+            List<Survey> surveys,
+            List<Source.Field> partitions,
+            ReadOptions options,
+            Optional<LentTypes> lent) {
         SequencedMap<String, SharedFields> columns = new LinkedHashMap<>();
         // The columns of a file without rows count only if there is nothing else.
         boolean anyRows = files.stream().anyMatch(AgreedFile::hasRows);
@@ -63,6 +73,7 @@ final class SharedFields {
             }
         }
         count(columns, files, surveys);
+        lent.ifPresent(types -> borrow(types, columns, anyRows));
         if (format == Format.CSV) {
             countVoters(columns, files);
         }
@@ -174,6 +185,26 @@ final class SharedFields {
                 column.bytes += field.bytes() * share;
             }
         }
+    }
+
+    private static void borrow(LentTypes lent, Map<String, SharedFields> columns, boolean anyRows) {
+        for (String key : lent.wanted()) {
+            SharedFields own = columns.get(key);
+            if (own == null ? !anyRows : own.lacksType()) {
+                List<Type> stated = own == null ? List.of() : List.copyOf(own.votes.keySet());
+                for (Layout.Field field : lent.of(key)) {
+                    if (stated.stream().allMatch(type -> Widening.fits(type, field.type(), false))) {
+                        columns.computeIfAbsent(key, _ -> new SharedFields(field)).votes.merge(field.type(), field.votes(), Integer::sum);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Whether no file gives it a type, or one of its fields. */
+    private boolean lacksType() {
+        Type type = type(Format.PARQUET, false);
+        return votes.isEmpty() || !StoredTypes.shown(type).equals(type);
     }
 
     private static void countVoters(Map<String, SharedFields> columns, List<AgreedFile> files) {

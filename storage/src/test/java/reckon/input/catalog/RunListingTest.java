@@ -46,7 +46,7 @@ class RunListingTest extends InputFixture {
             input.write(path, "id\n1\n");
         }
         try (Catalog catalog = catalog()) {
-            catalog.keepToFolders(Input.spec("ev/*/a.csv"), Optional.of(List.of("ev/day=1")));
+            catalog.keepToFolders(Input.spec("ev/*/a.csv"), Optional.of(List.of("ev/day=1")), List.of());
             assertThat(pathsOf(catalog.pin(Input.spec("ev/*/a.csv")))).containsExactly("ev/day=1/a.csv");
             assertThat(pathsOf(catalog.pin(Input.spec("ev/*/*.csv")))).isEqualTo(all);
         }
