@@ -20,9 +20,7 @@ For bars the evidence is weaker, but nothing in the file settles it either. The 
 
 | Case | The fix and its price |
 |---|---|
-| A repeat under opaque ETags misses a change in unread columns, and returns the right rows | To refuse it would refuse every equal upload to an encrypted bucket. To compare it, each run must fetch all columns. |
 | `touch` on a large file fails its run | All input is read before any is planned. |
-| Uneven parts refuse a repeat | One more request for each part of each object that is read. |
 | A nested decimal of over 38 digits fails | Reckon needs its own reader of nested columns. |
 
 ## Leads

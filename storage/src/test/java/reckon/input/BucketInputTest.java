@@ -63,6 +63,9 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
 class BucketInputTest extends InputFixture {
+    private static final InputFiles.Difference CHANGED = new InputFiles.Difference("a.parquet", true);
+    private static final InputFiles.Difference IN_DOUBT = new InputFiles.Difference("a.parquet", false);
+
     private S3Store s3;
     private S3Address root;
     private List<PublishedFile> published = List.of();
@@ -296,39 +299,85 @@ class BucketInputTest extends InputFixture {
 
     @Test
     void aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput() throws Exception {
-        byte[] bytes = Files.readAllBytes(input.copy(
-                "SELECT i, md5(i::VARCHAR) AS t FROM range(200000) t(i)", "a.parquet", "COMPRESSION uncompressed"));
-        List<Integer> sizes = List.of(5 << 20, 5_500_000, bytes.length, 0);
+        byte[] bytes = largeFile(200_000);
         List<InputRecord> records = new ArrayList<>();
-        for (int partBytes : sizes) {
-            putInParts(bytes, partBytes);
-            Source source = pin(Input.spec("a.parquet"));
-            Scanner scanner = scanner(source, "i");
-            assertThat(Input.rows(scanner)).hasSize(200_000);
-            records.add(InputRecord.decode(InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0)))
-                    .encode()));
+        for (int partBytes : List.of(5 << 20, 5_500_000, bytes.length, 0)) {
+            putInParts(bytes, 1, partBytes);
+            records.add(recordOfOneColumn());
         }
         for (boolean changed : List.of(false, true)) {
             for (int partBytes : List.of(6 << 20, 0)) {
-                putInParts(bytes, partBytes);
+                putInParts(bytes, 1, partBytes);
                 assertThat(records)
                         .allSatisfy(record ->
-                                assertThat(changedSince(record).isPresent()).isEqualTo(changed));
+                                assertThat(differenceFrom(record)).isEqualTo(Optional.of(CHANGED).filter(_ -> changed)));
             }
             bytes[bytes.length / 2] ^= 1;
         }
     }
 
-    private Optional<String> changedSince(InputRecord record) {
+    @Test
+    void anObjectInUnevenPartsIsComparedWithAnyCopy() throws Exception {
+        byte[] bytes = largeFile(450_000);
+        putInParts(bytes, 1, 6 << 20, 5 << 20, 7 << 20);
+        InputRecord record = recordOfOneColumn();
+        assertThat(record.files().getFirst().fingerprint()).contains("-4");
+        putInParts(bytes, 1, 0);
+        assertThat(differenceFrom(record)).isEmpty();
+        assertThat(differenceInTheFolder(record)).isEmpty();
+
+        bytes[2 << 20] ^= 1;
+        putInParts(bytes, 1, 0);
+        assertThat(differenceFrom(record)).contains(CHANGED);
+        Files.write(input.root.resolve("a.parquet"), bytes);
+        assertThat(differenceInTheFolder(record)).contains(IN_DOUBT);
+    }
+
+    @Test
+    void anObjectWhoseETagCannotBeComputedNeverPassesForAnother() throws Exception {
+        byte[] bytes = largeFile(200_000);
+        putInParts(bytes, 2, 5 << 20);
+        InputRecord withGaps = recordOfOneColumn();
+        assertThat(differenceFrom(withGaps)).isEmpty();
+        InputRecord.File read = withGaps.files().getFirst();
+        InputRecord opaque = new InputRecord(
+                withGaps.root(), List.of(new InputRecord.File(read.path(), read.bytes(), "opaque", read.reads())));
+        bytes[bytes.length / 2] ^= 1;
+        putInParts(bytes, 1, 0);
+        assertThat(differenceFrom(withGaps)).isPresent();
+        assertThat(differenceFrom(opaque)).contains(IN_DOUBT);
+    }
+
+    private byte[] largeFile(int rows) throws Exception {
+        return Files.readAllBytes(input.copy(
+                "SELECT i, md5(i::VARCHAR) AS t FROM range(" + rows + ") t(i)", "a.parquet", "COMPRESSION uncompressed"));
+    }
+
+    private InputRecord recordOfOneColumn() {
+        Source source = pin(Input.spec("a.parquet"));
+        Scanner scanner = scanner(source, "i");
+        assertThat(Input.rows(scanner)).hasSize((int) source.files().getFirst().rows());
+        return InputRecord.decode(InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0))).encode());
+    }
+
+    private Optional<InputFiles.Difference> differenceFrom(InputRecord record) {
         try (LocalSite site = site()) {
             return new InputFiles(root.toString(), site, new TreeMap<>())
-                    .changedSince(record, InputRecord.pinnedFiles(List.of(pin(Input.spec("a.parquet")))));
+                    .differenceFrom(record, InputRecord.pinnedFiles(List.of(pin(Input.spec("a.parquet")))));
         }
     }
 
-    /** @param partBytes 0 to put it whole */
-    private void putInParts(byte[] bytes, int partBytes) {
-        if (partBytes == 0) {
+    private Optional<InputFiles.Difference> differenceInTheFolder(InputRecord record) {
+        return new InputFiles(input.root.toString(), input.site, new TreeMap<>())
+                .differenceFrom(record, InputRecord.pinnedFiles(List.of(input.pin("a.parquet"))));
+    }
+
+    /**
+     * @param step between the numbers of the parts
+     * @param sizes which they have in turn, or 0 to put it whole
+     */
+    private void putInParts(byte[] bytes, int step, int... sizes) {
+        if (sizes[0] == 0) {
             s3.put(root.resolve("a.parquet"), bytes);
             return;
         }
@@ -339,8 +388,9 @@ class BucketInputTest extends InputFixture {
                             request -> request.bucket(bucket).key(key))
                     .uploadId();
             List<CompletedPart> parts = new ArrayList<>();
-            for (int at = 0; at < bytes.length; at += partBytes) {
-                int number = parts.size() + 1;
+            for (int at = 0; at < bytes.length; ) {
+                int number = parts.size() * step + 1;
+                int partBytes = sizes[parts.size() % sizes.length];
                 String tag = client.uploadPart(
                                 request -> request.bucket(bucket)
                                         .key(key)
@@ -350,6 +400,7 @@ class BucketInputTest extends InputFixture {
                                         Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + partBytes))))
                         .eTag();
                 parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+                at += partBytes;
             }
             return client.completeMultipartUpload(request ->
                     request.bucket(bucket).key(key).uploadId(id).multipartUpload(upload -> upload.parts(parts)));

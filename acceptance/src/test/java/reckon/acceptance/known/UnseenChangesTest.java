@@ -1,5 +1,6 @@
 package reckon.acceptance.known;
 
+import org.apache.commons.codec.digest.DigestUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,7 +39,7 @@ class UnseenChangesTest {
     }
 
     @Test
-    void anObjectWithAnotherOpaqueETagDoesNotPassForTheSame() throws Exception {
+    void anEqualObjectWithAnotherOpaqueETagPassesForTheSame() throws Exception {
         S3Store s3 = LocalS3.shared().store();
         S3Address night = LocalS3.shared().newBucket().resolve("night");
         s3.upload(OLD_FILE, night.resolve("a.parquet"));
@@ -46,18 +47,20 @@ class UnseenChangesTest {
                 Catalog catalog = Catalog.shared(bucket, night.toString(), "")) {
             Source now = catalog.pin(
                     new SourceSpec(SourceSpec.Format.PARQUET, List.of("a.parquet"), new TreeMap<>(), false));
-            Function<String, Optional<String>> changedSince = etag -> new InputFiles(
+            Function<String, Optional<InputFiles.Difference>> differenceFrom = etag -> new InputFiles(
                             night.toString(), bucket, new TreeMap<>())
-                    .changedSince(
+                    .differenceFrom(
                             new InputRecord(
                                     night.toString(),
                                     List.of(new InputRecord.File(
                                             "a.parquet", now.files().getFirst().bytes(), etag, List.of()))),
                             InputRecord.pinnedFiles(List.of(now)));
-            assertThat(changedSince.apply("0".repeat(32))).contains("a.parquet");
+            assertThat(differenceFrom.apply(DigestUtils.md5Hex(Files.readAllBytes(OLD_FILE)))).isEmpty();
+            Optional<InputFiles.Difference> found = differenceFrom.apply("opaque");
+            assertThat(found.stream()).noneMatch(InputFiles.Difference::isCertain);
             ExpectedToFail.because(
                     "such an ETag says nothing of the bytes that the run did not read",
-                    () -> assertThat(changedSince.apply("opaque")).contains("a.parquet"));
+                    () -> assertThat(found).isEmpty());
         }
     }
 }

@@ -141,6 +141,11 @@ public record InputVersions(Records records, InputFiles input) {
         return storedRecordOf(run).flatMap(record -> input.changedSince(record, pinned));
     }
 
+    /** The same, or else a file that cannot be compared in full. */
+    Optional<InputFiles.Difference> differenceFrom(Run run, SortedMap<String, PinnedFile> pinned) {
+        return storedRecordOf(run).flatMap(record -> input.differenceFrom(record, pinned));
+    }
+
     private Optional<InputRecord> storedRecordOf(Run run) {
         return storedRecordOf(records, run);
     }

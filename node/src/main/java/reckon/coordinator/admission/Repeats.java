@@ -106,12 +106,22 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
             requireUntouchedSince(run);
             requireNoUseOfZone(run);
         } else if (run.state().isCommitted()) {
-            Optional<String> changed = versions.changedSince(run, billing.files());
-            if (changed.isPresent()) {
-                throw Majority.asMistake(Refused.otherInput(run.key(), changed.get()));
-            }
+            requireSameFiles(run);
         }
         return run;
+    }
+
+    private void requireSameFiles(Run run) {
+        versions.differenceFrom(run, billing.files()).ifPresent(file -> {
+            throw Majority.asMistake(file.isCertain()
+                    ? Refused.otherInput(run.key(), file.path())
+                    : new Refused(
+                            Reason.KEY_TAKEN,
+                            ("Key '%1$s' already has a run, and %2$s cannot be compared with the object that it read. The parts that"
+                                            + " the run used are equal, but the object's ETag does not show that the others are."
+                                            + " `reckon output '%1$s'` gives its result, which this input would give too.")
+                                    .formatted(run.key(), file.path())));
+        });
     }
 
     /** A run of stored format 1 kept no hash of what it read, so only the times of its files can tell. */

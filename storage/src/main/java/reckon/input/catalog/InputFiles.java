@@ -100,7 +100,16 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
      * @param pinned the files as they are now, which have the paths and sizes of the record's
      */
     public Optional<String> changedSince(InputRecord record, SortedMap<String, PinnedFile> pinned) {
+        return differenceFrom(record, pinned).filter(Difference::isCertain).map(Difference::path);
+    }
+
+    /** @param isCertain if not, the file has all that the run read, and nothing tells whether its other bytes are the same */
+    public record Difference(String path, boolean isCertain) {}
+
+    /** As {@link #changedSince}, or else a file that cannot be shown to be the same. */
+    public Optional<Difference> differenceFrom(InputRecord record, SortedMap<String, PinnedFile> pinned) {
         List<Wanted> doubtful = new ArrayList<>();
+        Set<String> withLikeETags = new HashSet<>();
         Mounts former = Mounts.of(record.root());
         Mounts mounts = mounts();
         for (InputRecord.File file : record.files()) {
@@ -109,14 +118,15 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             String formerPlace = former.placeOf(file.path());
             boolean versioned = S3Address.matches(formerPlace);
             if (!now.equals(file.fingerprint()) && !versioned && !S3Address.matches(place)) {
-                return Optional.of(file.path());
+                return Optional.of(new Difference(file.path(), true));
             }
             if (!versioned || !now.equals(file.fingerprint())) {
                 // Another bucket may be encrypted otherwise, and then its ETags are of another kind.
                 boolean tells = versioned
                         && (ETags.partsOf(file.fingerprint()) + ETags.partsOf(now) == 0
                                 || isInBucketOf(place, formerPlace));
-                doubtful.add(new Wanted(file.path(), file.reads(), tells ? file.fingerprint() : "", List.of()));
+                addIf(tells, file.path(), withLikeETags);
+                doubtful.add(new Wanted(file.path(), file.reads(), versioned ? file.fingerprint() : "", List.of()));
             }
         }
         doubtful.removeIf(file -> file.reads().isEmpty() && file.version().isEmpty());
@@ -127,12 +137,17 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                 false,
                 found -> addIf(found.asRead(), found.path(), untouched),
                 () -> untouched.size() == doubtful.size());
-        return withoutACopyAsRead(
-                doubtful.stream()
-                        .filter(file -> !untouched.contains(file.path()))
-                        .toList(),
-                pinned,
-                Map.of());
+        doubtful.removeIf(file -> untouched.contains(file.path()));
+        Map<String, Found> found = readInTurn(doubtful, pinned, Map.of());
+        Optional<Difference> first = found.values().stream()
+                .filter(file -> !file.asRead() || file.unread() != ETags.Verdict.SAME)
+                .map(file -> new Difference(
+                        file.path(), !file.asRead() || (file.unread() == ETags.Verdict.OTHER && withLikeETags.contains(file.path()))))
+                .min(Comparator.comparing(Difference::isCertain).reversed().thenComparing(Difference::path));
+        if (first.filter(Difference::isCertain).isEmpty()) {
+            requireAnswers(doubtful, found);
+        }
+        return first;
     }
 
     public Mounts mounts() {

@@ -1,5 +1,6 @@
 package reckon.input.pin;
 
+import java.util.function.Supplier;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,6 +28,12 @@ public final class ETags {
         }
     }
 
+    public enum Verdict {
+        SAME,
+        OTHER,
+        UNKNOWN
+    }
+
     private ETags() {}
 
     /** 0 if it names none. */
@@ -35,38 +42,44 @@ public final class ETags {
     }
 
     /**
-     * Whether the bytes give their present ETag, which shows the store's kind of ETags, and do not give the former. An ETag
-     * does not name the size of its parts, and nothing is concluded where that is unknown.
+     * Holds a file against the ETag of an earlier object. It is the same if its bytes give that ETag. If not, it is known to
+     * be another only if they give their present one, which shows the store's kind of ETags.
      *
-     * @param reads of the former version
+     * @param reads of the former version, which know the sizes of its parts
+     * @param present empty for a file in a folder
      */
-    public static boolean showChange(String former, List<FileRead> reads, String present, OpenFile file) {
-        Tag then = Tag.of(former).orElse(null);
-        Tag now = Tag.of(present).orElse(null);
-        if (then == null || now == null || then.equals(now)) {
-            return false;
-        }
-        Optional<Long> formerParts = reads.stream()
+    public static Verdict compare(String former, List<FileRead> reads, String present, OpenFile file) {
+        Supplier<List<Long>> formerParts = () -> reads.stream()
                 .filter(read -> read.stamp().equals(former))
-                .flatMap(read -> Stream.ofNullable(read.partBytes()))
-                .findFirst();
-        return gives(file, then, formerParts).equals(Optional.of(false))
-                && gives(file, now, file.partBytes()).orElse(false);
+                .map(read -> read.partSizes(file.size()))
+                .filter(sizes -> !sizes.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+        Optional<Boolean> isSame = gives(file, former, formerParts);
+        if (isSame.orElse(false)) {
+            return Verdict.SAME;
+        }
+        return isSame.isPresent() && gives(file, present, file::partSizes).orElse(false) ? Verdict.OTHER : Verdict.UNKNOWN;
     }
 
-    private static Optional<Boolean> gives(OpenFile file, Tag tag, Optional<Long> partBytes) {
-        Optional<String> digest = switch (tag.parts()) {
-            case 0 -> Optional.of(HexFormat.of().formatHex(file.digest("MD5", 0, file.size())));
-            case 1 -> Optional.of(digestOfParts(file, file.size()));
-            default -> partBytes.map(bytes -> digestOfParts(file, bytes));
-        };
-        return digest.map(tag.digest()::equalsIgnoreCase);
+    /** Empty if that cannot be computed. An ETag does not name the sizes of its parts. */
+    private static Optional<Boolean> gives(OpenFile file, String etag, Supplier<List<Long>> partSizes) {
+        return Tag.of(etag).flatMap(tag -> {
+            Optional<String> digest = switch (tag.parts()) {
+                case 0 -> Optional.of(HexFormat.of().formatHex(file.digest("MD5", 0, file.size())));
+                case 1 -> Optional.of(digestOfParts(file, List.of(file.size())));
+                default -> Optional.of(partSizes.get()).filter(sizes -> sizes.size() == tag.parts()).map(sizes -> digestOfParts(file, sizes));
+            };
+            return digest.map(tag.digest()::equalsIgnoreCase);
+        });
     }
 
-    private static String digestOfParts(OpenFile file, long partBytes) {
+    private static String digestOfParts(OpenFile file, List<Long> sizes) {
         MessageDigest digest = DigestUtils.getMd5Digest();
-        for (long at = 0; at < file.size(); at += partBytes) {
-            digest.update(file.digest("MD5", at, Math.min(file.size(), at + partBytes)));
+        long at = 0;
+        for (long bytes : sizes) {
+            digest.update(file.digest("MD5", at, at + bytes));
+            at += bytes;
         }
         return HexFormat.of().formatHex(digest.digest());
     }

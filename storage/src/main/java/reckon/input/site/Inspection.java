@@ -68,6 +68,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
 
     /**
      * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
+     * @param unread what the former ETag says of all other bytes
      * @param checksum empty unless a digest was wanted
      * @param failure if there is one, the rest says nothing
      */
@@ -77,6 +78,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             long modifiedMillis,
             String version,
             boolean asRead,
+            ETags.Verdict unread,
             boolean beingWritten,
             List<Unpacked.Start> starts,
             String checksum,
@@ -129,7 +131,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         return Unreadable.unless(
                 file.path(),
                 () -> Failures.reading(file.path(), work),
-                failure -> failed.add(new Found(file.path(), 0, 0, "", false, false, List.of(), "", failure)));
+                failure -> failed.add(new Found(file.path(), 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure)));
     }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
@@ -138,12 +140,14 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                 return Unpacked.startOf(file, bytes);
             }
         });
+        boolean asRead = isAsRead(store, entry, wanted);
         return new Found(
                 entry.path(),
                 entry.bytes(),
                 entry.modifiedMillis(),
                 entry.version(),
-                isAsRead(store, entry, wanted),
+                asRead,
+                asRead ? unreadBytesOf(store, entry, wanted) : ETags.Verdict.UNKNOWN,
                 written.contains(entry.path()),
                 starts,
                 wanted.digest() == null ? "" : checksumOf(store, entry, wanted.digest()),
@@ -187,15 +191,16 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             return ofOtherCopies.size() < wanted.reads().size();
         }
         try (OpenFile file = store.open(entry)) {
-            return ofOtherCopies.stream().allMatch(read -> ReadHash.matches(read, file))
-                    && !differsInUnreadBytes(entry, wanted, file);
+            return ofOtherCopies.stream().allMatch(read -> ReadHash.matches(read, file));
         }
     }
 
-    /** Of those, only the former ETag tells. */
-    private static boolean differsInUnreadBytes(Store.Entry entry, Wanted wanted, OpenFile file) {
-        return file.isVersioned()
-                && !ReadHash.coverAll(wanted.reads(), file.size())
-                && ETags.showChange(wanted.version(), wanted.reads(), entry.version(), file);
+    private static ETags.Verdict unreadBytesOf(Store store, Store.Entry entry, Wanted wanted) {
+        if (wanted.version().isEmpty() || ReadHash.coverAll(wanted.reads(), entry.bytes())) {
+            return ETags.Verdict.SAME;
+        }
+        try (OpenFile file = store.open(entry)) {
+            return ETags.compare(wanted.version(), wanted.reads(), entry.version(), file);
+        }
     }
 }

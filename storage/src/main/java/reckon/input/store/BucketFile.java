@@ -1,5 +1,7 @@
 package reckon.input.store;
 
+import java.util.stream.IntStream;
+import reckon.input.Parallel;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ final class BucketFile implements OpenFile {
     private static final int NEAR_BYTES = 64 << 10;
 
     private static final int MAX_REQUEST_BYTES = 4 << 20;
+    private static final int PARTS_AT_ONCE = 8;
 
     private final S3Store s3;
     private final S3Address address;
@@ -98,15 +101,18 @@ final class BucketFile implements OpenFile {
     }
 
     @Override
-    public Optional<Long> partBytes() {
+    public List<Long> partSizes() {
         int parts = ETags.partsOf(version);
-        return parts < 2
-                ? Optional.empty()
-                : s3.bytesOfPart(address, version, 1)
-                        .filter(first -> first > 0 && Math.ceilDiv(size, first) == parts)
-                        .filter(first -> parts == 2
-                                || s3.bytesOfPart(address, version, parts)
-                                        .equals(Optional.of(size - first * (parts - 1))));
+        // A store that ignores the number of a part gives the size of the whole.
+        Optional<Long> first = parts < 2 ? Optional.empty() : s3.bytesOfPart(address, version, 1).filter(bytes -> bytes > 0 && bytes < size);
+        if (first.isEmpty()) {
+            return List.of();
+        }
+        List<Long> sizes = Parallel.map(
+                IntStream.rangeClosed(1, parts).boxed().toList(),
+                PARTS_AT_ONCE,
+                part -> (part == 1 ? first : s3.bytesOfPart(address, version, part)).orElse(-1L));
+        return !sizes.contains(-1L) && sizes.stream().reduce(0L, Long::sum) == size ? sizes : List.of();
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class HashedFile implements OpenFile {
     private final Store.Entry entry;
     private final String stamp;
     private final ReadHash hash;
-    private Optional<Long> partBytes = Optional.empty();
+    private List<Long> partSizes = List.of();
     private ByteRange cover = NOTHING;
     private long expectedUpTo;
     /** The parts of the cover that the last two calls of {@link #expect} reached over. */
@@ -68,12 +68,12 @@ public final class HashedFile implements OpenFile {
 
     /** Lets its ETag stand in for the bytes that are not read. */
     public void noteParts() {
-        partBytes = file.partBytes();
+        partSizes = file.partSizes();
     }
 
     public FileRead soFar() {
         FileRead read = hash.result(entry.path(), hasItsStamp() ? stamp : FileRead.NO_STAMP);
-        return partBytes.map(read::inPartsOf).orElse(read);
+        return partSizes.isEmpty() ? read : read.inParts(partSizes);
     }
 
     /** A stamp vouches only for what was read between two sights of it. */

@@ -13,9 +13,9 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
     boolean isVersioned();
 
-    /** Asks the store for the size of the parts in which this version was uploaded. Empty unless it has several equal ones. */
-    default Optional<Long> partBytes() {
-        return Optional.empty();
+    /** Asks the store for the size of each part in which this version was uploaded. None unless it has several, and tells all. */
+    default List<Long> partSizes() {
+        return List.of();
     }
 
     /** When it had last been written as it was opened, unless it is versioned. */
