@@ -16,7 +16,7 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | W9 | Open: DifferingCopiesTest, [limits-of-input](limits-of-input.md) (proof) |
 | W10 | Fixed: CopiesTest. A link such as `kiel.csv` to `ulm.csv` still counts once, as `latest.csv` must: [bug-equal-file-under-another-name](bug-equal-file-under-another-name.md) |
 | W11 | Unit of time fixed: DamagedParquetTest. Values open: KnownInputIssuesTest, [limits-of-input](limits-of-input.md) (proof) |
-| W12 | Open: UnseenChangesTest, [limits-of-input](limits-of-input.md) (a fix exists at a price, and was not built) |
+| W12 | Fixed: BucketInputTest, [bug-repeat-passes-unread-change](bug-repeat-passes-unread-change.md) |
 | W13 | Fixed: `WindowsAndGroupsTest.noPlanChangesAStatisticOverALargePartition` and `noPlanChangesAFramesEntropyOrEstimate`. Promise 2 has no exception any more. |
 | W14 | Fixed by a refusal: `OrderAndIdentityTest.whereDuckDbAloneWouldBeWrongItIsNotAsked` |
 | W15 | Fixed, since the reference refuses the form: `OrderAndIdentityTest.whereDuckDbAloneWouldBeWrongItIsNotAsked` |

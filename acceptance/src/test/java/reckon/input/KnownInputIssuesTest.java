@@ -14,7 +14,6 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,9 +36,6 @@ import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
 import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
-import reckon.input.store.BucketStore;
-import reckon.input.store.OpenFile;
-import reckon.input.store.Store;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Lists;
@@ -47,16 +43,10 @@ import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
-import reckon.plan.night.InputRecord;
-import reckon.s3.LocalS3;
-import reckon.s3.S3Address;
-import reckon.s3.S3Store;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.model.CompletedPart;
 
 /** Input that only a declaration can settle, or that is refused without need. In the texts of files a slash is a line feed. */
 class KnownInputIssuesTest {

@@ -309,8 +309,8 @@ class BucketInputTest extends InputFixture {
             for (int partBytes : List.of(6 << 20, 0)) {
                 putInParts(bytes, 1, partBytes);
                 assertThat(records)
-                        .allSatisfy(record ->
-                                assertThat(differenceFrom(record)).isEqualTo(Optional.of(CHANGED).filter(_ -> changed)));
+                        .allSatisfy(record -> assertThat(differenceFrom(record))
+                                .isEqualTo(Optional.of(CHANGED).filter(_ -> changed)));
             }
             bytes[bytes.length / 2] ^= 1;
         }
@@ -350,14 +350,17 @@ class BucketInputTest extends InputFixture {
 
     private byte[] largeFile(int rows) throws Exception {
         return Files.readAllBytes(input.copy(
-                "SELECT i, md5(i::VARCHAR) AS t FROM range(" + rows + ") t(i)", "a.parquet", "COMPRESSION uncompressed"));
+                "SELECT i, md5(i::VARCHAR) AS t FROM range(" + rows + ") t(i)",
+                "a.parquet",
+                "COMPRESSION uncompressed"));
     }
 
     private InputRecord recordOfOneColumn() {
         Source source = pin(Input.spec("a.parquet"));
         Scanner scanner = scanner(source, "i");
         assertThat(Input.rows(scanner)).hasSize((int) source.files().getFirst().rows());
-        return InputRecord.decode(InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0))).encode());
+        return InputRecord.decode(InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0)))
+                .encode());
     }
 
     private Optional<InputFiles.Difference> differenceFrom(InputRecord record) {

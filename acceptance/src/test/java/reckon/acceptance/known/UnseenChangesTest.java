@@ -1,6 +1,5 @@
 package reckon.acceptance.known;
 
-import org.apache.commons.codec.digest.DigestUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.nights.FlippedBits;
 import reckon.input.catalog.Catalog;
@@ -55,7 +55,8 @@ class UnseenChangesTest {
                                     List.of(new InputRecord.File(
                                             "a.parquet", now.files().getFirst().bytes(), etag, List.of()))),
                             InputRecord.pinnedFiles(List.of(now)));
-            assertThat(differenceFrom.apply(DigestUtils.md5Hex(Files.readAllBytes(OLD_FILE)))).isEmpty();
+            assertThat(differenceFrom.apply(DigestUtils.md5Hex(Files.readAllBytes(OLD_FILE))))
+                    .isEmpty();
             Optional<InputFiles.Difference> found = differenceFrom.apply("opaque");
             assertThat(found.stream()).noneMatch(InputFiles.Difference::isCertain);
             ExpectedToFail.because(

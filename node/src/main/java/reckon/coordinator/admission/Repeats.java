@@ -113,14 +113,15 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
 
     private void requireSameFiles(Run run) {
         versions.differenceFrom(run, billing.files()).ifPresent(file -> {
-            throw Majority.asMistake(file.isCertain()
-                    ? Refused.otherInput(run.key(), file.path())
-                    : new Refused(
-                            Reason.KEY_TAKEN,
-                            ("Key '%1$s' already has a run, and %2$s cannot be compared with the object that it read. The parts that"
-                                            + " the run used are equal, but the object's ETag does not show that the others are."
-                                            + " `reckon output '%1$s'` gives its result, which this input would give too.")
-                                    .formatted(run.key(), file.path())));
+            throw Majority.asMistake(
+                    file.isCertain()
+                            ? Refused.otherInput(run.key(), file.path())
+                            : new Refused(
+                                    Reason.KEY_TAKEN,
+                                    ("Key '%1$s' already has a run, and %2$s cannot be compared with the object that it read. The parts that"
+                                                    + " the run used are equal, but the object's ETag does not show that the others are."
+                                                    + " `reckon output '%1$s'` gives its result, which this input would give too.")
+                                            .formatted(run.key(), file.path())));
         });
     }
 

@@ -114,14 +114,22 @@ public final class FolderPruning {
         return sources;
     }
 
-    private List<Source> pinned(List<Optional<List<String>>> kept, List<Source> read, Function<SourceSpec, Source> pin) {
+    private List<Source> pinned(
+            List<Optional<List<String>>> kept, List<Source> read, Function<SourceSpec, Source> pin) {
         List<SourceSpec> specs = Lists.map(keyed, Keyed::spec);
         for (int i = 0; i < specs.size(); i++) {
-            catalog.keepToFolders(specs.get(i), kept.get(i), FolderBindings.find(read, specs.get(i)).map(FolderPruning::storedNames).orElse(List.of()));
+            catalog.keepToFolders(
+                    specs.get(i),
+                    kept.get(i),
+                    FolderBindings.find(read, specs.get(i))
+                            .map(FolderPruning::storedNames)
+                            .orElse(List.of()));
         }
         catalog.foresee(specs);
         // A source without a wanted row still needs columns.
-        specs.stream().filter(catalog::findsNothing).forEach(spec -> catalog.keepToFolders(spec, Optional.empty(), List.of()));
+        specs.stream()
+                .filter(catalog::findsNothing)
+                .forEach(spec -> catalog.keepToFolders(spec, Optional.empty(), List.of()));
         return Lists.map(specs, pin);
     }
 

@@ -1,9 +1,9 @@
 package reckon.plan.night;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ public record FileRead(
         long[] extents,
         int crc,
         @Nullable Long partBytes,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> unevenParts) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> unevenParts) {
     /** Of a copy that changed in some way while it was read. No copy has this stamp. */
     public static final String NO_STAMP = "";
 
@@ -42,6 +42,8 @@ public record FileRead(
         Long each = partBytes;
         return each == null
                 ? Objects.requireNonNullElse(unevenParts, List.of())
-                : Stream.iterate(fileBytes, left -> left > 0, left -> left - each).map(left -> Math.min(left, each)).toList();
+                : Stream.iterate(fileBytes, left -> left > 0, left -> left - each)
+                        .map(left -> Math.min(left, each))
+                        .toList();
     }
 }

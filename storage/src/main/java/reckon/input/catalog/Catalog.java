@@ -234,7 +234,9 @@ public final class Catalog implements AutoCloseable {
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
         if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
-            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> shared.survey(new SurveyRequest(input, spec))));
+            lent.put(
+                    spec,
+                    new LentTypes(Lists.map(read, Layout::keyOf), () -> shared.survey(new SurveyRequest(input, spec))));
         }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);
@@ -391,7 +393,8 @@ public final class Catalog implements AutoCloseable {
         links.requireOneValue(keys);
         folderKeys.put(spec, keys);
 
-        List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
+        List<Source.Field> fields = SharedFields.of(
+                spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
         doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {

@@ -142,7 +142,9 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         Optional<Difference> first = found.values().stream()
                 .filter(file -> !file.asRead() || file.unread() != ETags.Verdict.SAME)
                 .map(file -> new Difference(
-                        file.path(), !file.asRead() || (file.unread() == ETags.Verdict.OTHER && withLikeETags.contains(file.path()))))
+                        file.path(),
+                        !file.asRead()
+                                || (file.unread() == ETags.Verdict.OTHER && withLikeETags.contains(file.path()))))
                 .min(Comparator.comparing(Difference::isCertain).reversed().thenComparing(Difference::path));
         if (first.filter(Difference::isCertain).isEmpty()) {
             requireAnswers(doubtful, found);

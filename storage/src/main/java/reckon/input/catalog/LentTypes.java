@@ -1,7 +1,6 @@
 package reckon.input.catalog;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.input.site.InputSite.Survey;
@@ -29,12 +28,15 @@ final class LentTypes {
         if (fields == null) {
             fields = survey();
         }
-        return Lists.filter(fields, field -> field.votes() > 0 && Layout.keyOf(field.name()).equals(key));
+        return Lists.filter(
+                fields, field -> field.votes() > 0 && Layout.keyOf(field.name()).equals(key));
     }
 
     private List<Layout.Field> survey() {
         try {
-            return ofAllFolders.get().layouts().stream().flatMap(layout -> layout.fields().stream()).toList();
+            return ofAllFolders.get().layouts().stream()
+                    .flatMap(layout -> layout.fields().stream())
+                    .toList();
         } catch (ReckonException e) {
             if (e.kind().isTransient()) {
                 throw e;

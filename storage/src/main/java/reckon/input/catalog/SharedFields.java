@@ -194,7 +194,9 @@ final class SharedFields {
                 List<Type> stated = own == null ? List.of() : List.copyOf(own.votes.keySet());
                 for (Layout.Field field : lent.of(key)) {
                     if (stated.stream().allMatch(type -> Widening.fits(type, field.type(), false))) {
-                        columns.computeIfAbsent(key, _ -> new SharedFields(field)).votes.merge(field.type(), field.votes(), Integer::sum);
+                        columns.computeIfAbsent(key, _ -> new SharedFields(field))
+                                .votes
+                                .merge(field.type(), field.votes(), Integer::sum);
                     }
                 }
             }

@@ -1,13 +1,12 @@
 package reckon.input.pin;
 
-import java.util.function.Supplier;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.input.store.OpenFile;
 import reckon.plan.night.FileRead;
@@ -59,7 +58,9 @@ public final class ETags {
         if (isSame.orElse(false)) {
             return Verdict.SAME;
         }
-        return isSame.isPresent() && gives(file, present, file::partSizes).orElse(false) ? Verdict.OTHER : Verdict.UNKNOWN;
+        return isSame.isPresent() && gives(file, present, file::partSizes).orElse(false)
+                ? Verdict.OTHER
+                : Verdict.UNKNOWN;
     }
 
     /** Empty if that cannot be computed. An ETag does not name the sizes of its parts. */
@@ -68,7 +69,10 @@ public final class ETags {
             Optional<String> digest = switch (tag.parts()) {
                 case 0 -> Optional.of(HexFormat.of().formatHex(file.digest("MD5", 0, file.size())));
                 case 1 -> Optional.of(digestOfParts(file, List.of(file.size())));
-                default -> Optional.of(partSizes.get()).filter(sizes -> sizes.size() == tag.parts()).map(sizes -> digestOfParts(file, sizes));
+                default ->
+                    Optional.of(partSizes.get())
+                            .filter(sizes -> sizes.size() == tag.parts())
+                            .map(sizes -> digestOfParts(file, sizes));
             };
             return digest.map(tag.digest()::equalsIgnoreCase);
         });

@@ -131,7 +131,8 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         return Unreadable.unless(
                 file.path(),
                 () -> Failures.reading(file.path(), work),
-                failure -> failed.add(new Found(file.path(), 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure)));
+                failure -> failed.add(
+                        new Found(file.path(), 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure)));
     }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {

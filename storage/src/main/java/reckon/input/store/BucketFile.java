@@ -1,13 +1,13 @@
 package reckon.input.store;
 
-import java.util.stream.IntStream;
-import reckon.input.Parallel;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.input.Parallel;
 import reckon.input.fetch.Prefetch;
 import reckon.input.fetch.Window;
 import reckon.input.pin.ETags;
@@ -104,7 +104,9 @@ final class BucketFile implements OpenFile {
     public List<Long> partSizes() {
         int parts = ETags.partsOf(version);
         // A store that ignores the number of a part gives the size of the whole.
-        Optional<Long> first = parts < 2 ? Optional.empty() : s3.bytesOfPart(address, version, 1).filter(bytes -> bytes > 0 && bytes < size);
+        Optional<Long> first = parts < 2
+                ? Optional.empty()
+                : s3.bytesOfPart(address, version, 1).filter(bytes -> bytes > 0 && bytes < size);
         if (first.isEmpty()) {
             return List.of();
         }
