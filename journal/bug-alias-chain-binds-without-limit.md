@@ -7,3 +7,5 @@
 - **Test.** `LongChainsTest.aliasesAndMacrosThatWouldNeverBeBoundAreRefusedAtOnce`, and the one after it for what must not be refused
 
 The tree does not show whether a name is a column or an alias. It is taken for the alias unless its own item reads it. A macro with overloads, or one called as a method, is counted as a plain function.
+
+Later, [binding in a process](binding-in-a-process.md) replaced these counts, and their tests moved to `BindersTest`.

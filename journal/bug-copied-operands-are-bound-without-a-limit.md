@@ -15,3 +15,5 @@ tokens, before anything is parsed.
 
 Binding in a child process with a limit on memory would cover forms that we do not know. It was not built: the binder calls back into the
 catalog, and each admission would pay for a start.
+
+Later, [binding in a process](binding-in-a-process.md) replaced these counts, and their tests moved to `BindersTest`.

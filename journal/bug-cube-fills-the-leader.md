@@ -10,7 +10,7 @@
 
 **Test.** `LongChainsTest.aCubeOfTooManyColumnsIsRefused`
 
-## What is left
+## Five more forms
 
 Five more of the twelve grew inside DuckDB, where no limit reaches. We ended the leader at 2.5 GB or after 25 s.
 
@@ -20,5 +20,5 @@ Five more of the twelve grew inside DuckDB, where no limit reaches. We ended the
 | 26 nested list comprehensions | 2.5 GB after 4 s |
 | A constant text of 4 GB, or a constant list of 900 million | 2.5 GB after 9 and 2 s |
 
-Counting these too would be the third round of special cases. The fix is to bind in a process with a limit on its memory. The binder calls back into the catalog and
-the workers, so that needs a protocol of its own, and it was not built. `NodeLimitsTest` shows the first form.
+Counting these too would have been the third round of special cases. Pipelines are now [bound in a process](binding-in-a-process.md) with limits.
+The tests are `BindersTest` and `NodeLimitsTest.aPipelineThatSwellsIsRefusedAndLeavesNoProcess`.

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.Ports;
+import reckon.coordinator.planning.Rehearsal;
 import reckon.input.store.InputRoots;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
@@ -88,6 +89,7 @@ final class RehearseCommand implements Callable<Integer> {
     private static int playClient(Path folder, Address coordinator) throws IOException, InterruptedException {
         Path input = folder.resolve("input");
         MadeUpJob.write(input, 0, ROWS, ROW_GROUPS);
+        Rehearsal.bindHere(input);
         Path pipeline = Files.writeString(folder.resolve("pipeline.sql"), MadeUpJob.sql());
         List<String> planning = List.of(pipeline.toString(), "--input", input.toString(), "--set", "unread=1");
         // The workers' port turns the client away, but only after the handshake that a real cluster would need.

@@ -5,7 +5,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +17,7 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Databases;
+import reckon.sql.apart.ChildJvm;
 
 /**
  * Runs one query in a process of its own, which DuckDB may end without harm to the worker. The process asks for its
@@ -41,9 +41,6 @@ public final class QueryProcess implements BatchStream {
     record Job(Databases.Settings settings, String sql, List<Type> resultTypes, List<Table> tables) {}
 
     private static final byte[] NOTHING = {};
-    /** A process that a signal has ended has this status, plus the signal's number. */
-    private static final int SIGNALLED = 128;
-
     private final Process process;
     private final Line line;
     private final List<Input> inputs;
@@ -55,25 +52,12 @@ public final class QueryProcess implements BatchStream {
         unsent = new Job(
                 settings, sql, resultTypes, Lists.map(inputs, input -> new Table(input.names(), input.types())));
         try {
-            process = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
-                            "-Xlog:disable",
-                            "-XX:-UsePerfData",
-                            "-XX:+SuppressFatalErrorMessage",
-                            "-XX:+UseSerialGC",
-                            "-XX:TieredStopAtLevel=1",
-                            "-Xms16m",
-                            "-Xmx" + Runtime.getRuntime().maxMemory(),
-                            "-Xss64m",
-                            "--enable-native-access=ALL-UNNAMED",
-                            "--sun-misc-unsafe-memory-access=allow",
-                            "-Djava.library.path=" + System.getProperty("java.library.path"),
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            QueryProcess.class.getName())
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
+            List<String> flags = List.of(
+                    "-XX:TieredStopAtLevel=1",
+                    "-Xms16m",
+                    "-Xmx" + Runtime.getRuntime().maxMemory(),
+                    "-Xss64m");
+            process = ChildJvm.of(QueryProcess.class, flags).start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -126,7 +110,7 @@ public final class QueryProcess implements BatchStream {
 
     private ReckonException ended(IOException cause) {
         int status = process.onExit().join().exitValue();
-        return status > SIGNALLED
+        return status > ChildJvm.SIGNALLED
                 ? new ReckonException(ReckonException.Kind.MEMORY, "Out of Memory: DuckDB ended its process", cause)
                 : new ReckonException(
                         ReckonException.Kind.TRANSIENT, "The process of a query ended with status " + status, cause);
@@ -168,15 +152,11 @@ public final class QueryProcess implements BatchStream {
 
     private record Line(DataInputStream in, DataOutputStream out) {
         void send(byte[] bytes) throws IOException {
-            out.writeInt(bytes.length);
-            out.write(bytes);
-            out.flush();
+            ChildJvm.send(bytes, out);
         }
 
         byte[] receive() throws IOException {
-            byte[] bytes = new byte[in.readInt()];
-            in.readFully(bytes);
-            return bytes;
+            return ChildJvm.receive(in);
         }
 
         void say(Word word, int number, byte[] bytes) {

@@ -149,8 +149,12 @@ public final class Session implements AutoCloseable {
 
     /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
     public JsonNode plan(String query, int line) {
-        return serialized("json_serialize_plan($1::VARCHAR, optimize := false)", query, line)
+        JsonNode plan = serialized("json_serialize_plan($1::VARCHAR, optimize := false)", query, line)
                 .at("/plans/0");
+        if (InCopies.of(plan).copied() > Limits.COPIED_TERMS) {
+            throw Limits.tooLarge(line);
+        }
+        return plan;
     }
 
     public JsonNode syntaxTree(String query, int line) {
@@ -192,6 +196,9 @@ public final class Session implements AutoCloseable {
             statement.setLong(2, Limits.PLAN_BYTES + Limits.PLAN_BYTES_PER_CHARACTER * query.length());
             return column(statement, statement::executeQuery).getFirst();
         } catch (SQLException e) {
+            if (String.valueOf(e.getMessage()).startsWith("Out of Memory Error")) {
+                return null;
+            }
             throw refusal(e);
         }
     }

@@ -3,7 +3,6 @@ package reckon.acceptance.known;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,28 +24,33 @@ class NodeLimitsTest {
         return new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m");
     }
 
-    /** This has 4,096 columns. Fourteen more levels take gigabytes. */
     @Test
-    void aPipelineIsBoundOutsideTheCoordinatorsProcess() throws Exception {
+    void aPipelineThatSwellsIsRefusedAndLeavesNoProcess() throws Exception {
+        List<ProcessHandle> binders;
         try (RunningCluster cluster = cluster()) {
-            String sql = "CREATE TABLE t AS SELECT count(*) AS n FROM " + "(SELECT *, * FROM ".repeat(12) + "range(3)"
-                    + ")".repeat(12);
-            List<ProcessHandle> coordinators = new LocalCluster(cluster.dir())
+            assertThat(cluster.run("large", "CREATE TABLE t AS FROM range(3) LIMIT len(range(100000000))")
+                            .expect(2)
+                            .json()
+                            .path("error")
+                            .asString())
+                    .contains("grows too large");
+            assertThat(RunningCluster.table(
+                            cluster.run("next", "CREATE TABLE t AS SELECT 3")
+                                    .expect(0)
+                                    .json(),
+                            "t"))
+                    .containsExactly("3");
+            binders = new LocalCluster(cluster.dir())
                     .coordinators().stream()
-                            .map(node -> ProcessHandle.of(node.lastPid().orElseThrow())
-                                    .orElseThrow())
+                            .flatMap(node -> ProcessHandle.of(node.lastPid().orElseThrow())
+                                    .orElseThrow()
+                                    .children())
                             .toList();
-            var run = CompletableFuture.supplyAsync(() -> cluster.run("wide", sql), Thread::startVirtualThread);
-            List<ProcessHandle> children = new ArrayList<>();
-            while (!run.isDone()) {
-                coordinators.forEach(node -> node.children().forEach(children::add));
-                Thread.sleep(20);
-            }
-
-            assertThat(RunningCluster.table(run.join().expect(0).json(), "t")).containsExactly("3");
-            ExpectedToFail.because(
-                    "nothing limits what DuckDB takes as it binds",
-                    () -> assertThat(children).isNotEmpty());
+        }
+        assertThat(binders).isNotEmpty();
+        // One that has ended has no command, though nobody may have collected its status.
+        while (binders.stream().anyMatch(binder -> binder.info().command().isPresent())) {
+            Thread.sleep(50);
         }
     }
 

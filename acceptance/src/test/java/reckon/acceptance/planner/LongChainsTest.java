@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,8 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.plan.PlanningThread;
 import reckon.planner.Planner;
@@ -102,46 +101,17 @@ class LongChainsTest {
         });
     }
 
-    /** DuckDB would bind each of these for hours, and could not be stopped. */
-    @Test
-    void aliasesAndMacrosThatWouldNeverBeBoundAreRefusedAtOnce() {
-        List<String> pipelines = List.of(
-                "CREATE TABLE o AS SELECT v AS v0" + repeat(30, ", v%1$d + v%1$d AS v%2$d") + " FROM s0",
-                "CREATE MACRO twice(x) AS x + x; CREATE TABLE o AS SELECT " + "twice(".repeat(30) + "v" + ")".repeat(30)
-                        + " FROM s0",
-                "CREATE MACRO m0(x) AS x + x;" + repeat(9, "CREATE MACRO m%2$d(x) AS m%1$d(m%1$d(x));")
-                        + "CREATE TABLE o AS SELECT m9(v) FROM s0");
-        for (String pipeline : pipelines) {
-            assertThatThrownBy(() -> engine.plan(START + pipeline, InProcess.OPTIONS))
-                    .hasMessageContaining("grows too large");
-        }
-    }
-
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            twice(%s, 1)
-            twice(b := 1, a := %s)
-            nullif(%s, 1)
-            CASE %s WHEN 1 THEN 1 WHEN 2 THEN 3 END
-            (%s IN (v, v + 1))::INT
-            """)
-    void aFormThatRepeatsItsOperandIsRefusedOnlyIfItIsNestedDeeply(String form) {
+    @ValueSource(strings = {"CREATE TABLE o AS FROM s0 WHERE %s > 0", """
+            CREATE TABLE o AS WITH RECURSIVE r(v) AS (SELECT 1 UNION ALL SELECT v + 1 FROM r WHERE v < 3) SELECT %s AS w FROM r"""})
+    void anInThatTheOptimiserWouldCopyIsRefusedOnlyIfItIsNestedDeeply(String statement) {
         IntFunction<String> nested = depth -> START
-                + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT "
-                + Stream.iterate("v", form::formatted).skip(depth).findFirst().orElseThrow() + " AS v FROM s0";
+                + statement.formatted(Stream.iterate("v", "(%s IN (v, v + 1))::INT"::formatted)
+                        .skip(depth)
+                        .findFirst()
+                        .orElseThrow());
         assertThatCode(() -> engine.plan(nested.apply(6), InProcess.OPTIONS)).doesNotThrowAnyException();
         assertThatThrownBy(() -> engine.plan(nested.apply(30), InProcess.OPTIONS))
-                .hasMessageContaining("grows too large");
-    }
-
-    @Test
-    void aMacroIsCountedAsAMethodTooAndByTheOverloadThatIsCalled() {
-        String start = START + "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b; CREATE TABLE o AS SELECT v AS v0";
-        assertThatCode(() ->
-                        engine.plan(start + repeat(30, ", v%1$d.twice() AS v%2$d") + " FROM s0", InProcess.OPTIONS))
-                .doesNotThrowAnyException();
-        assertThatThrownBy(() ->
-                        engine.plan(start + repeat(30, ", v%1$d.twice(1) AS v%2$d") + " FROM s0", InProcess.OPTIONS))
                 .hasMessageContaining("grows too large");
     }
 

@@ -18,8 +18,8 @@ import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
+import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
-import reckon.sql.bind.Binder;
 import reckon.sql.index.AdoptionSql;
 import reckon.sql.script.Wording;
 
@@ -42,7 +42,7 @@ record ConstantClaims(ClaimBuilder builder, PipelineRequest request) {
                         given.recoveredFrom(night, inAnySpelling),
                         Instant.ofEpochMilli(run.admittedAtMillis()),
                         night.timeZone()))
-                .flatMap(then -> Binder.indexOfVariables(request.sql(), index, then))
+                .flatMap(then -> Binders.SHARED.indexOfVariables(request.sql(), index, then))
                 .map(UniqueIndex::claims);
     }
 

@@ -41,8 +41,8 @@ import reckon.sample.EarlySamples;
 import reckon.sample.SampleTable;
 import reckon.sample.SampleTables;
 import reckon.sample.SampledStatistics;
+import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
-import reckon.sql.bind.Binder;
 import reckon.sql.bind.RejectTable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -148,7 +148,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                             new EarlyBinding(
                                     catalog,
                                     samples::begin,
-                                    (foresee, sources) -> Binder.bind(
+                                    (foresee, sources) -> Binders.SHARED.bind(
                                             request.file(),
                                             sql,
                                             settings,

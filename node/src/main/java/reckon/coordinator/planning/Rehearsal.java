@@ -40,6 +40,8 @@ import reckon.protocol.Work;
 import reckon.sample.MadeUpJob;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
 import reckon.warehouse.Warehouse;
 
 /** Plans made-up pipelines, so that the first real one does not pay for loading and compiling the planner. */
@@ -87,6 +89,15 @@ public final class Rehearsal {
                     revise(billing.plan());
                 }
             }
+        }
+    }
+
+    /** For the cache of fast starts, which serves the binding processes too and has only what this one has loaded. */
+    public static void bindHere(Path madeUpJob) {
+        try (LocalSite site = LocalSite.ofMadeUpFiles();
+                Catalog catalog = Catalog.shared(site, madeUpJob.toString(), madeUpJob.toString())) {
+            var _ = Binder.bind(
+                    "made-up.sql", MadeUpJob.sql(), new BindSettings(Map.of(), Instant.now(), "UTC"), catalog::pin);
         }
     }
 

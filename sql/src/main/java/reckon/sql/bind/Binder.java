@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
@@ -32,7 +33,10 @@ import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
 
-/** Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. */
+/**
+ * Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. Nothing limits what that
+ * takes, so a node binds its users' SQL through {@link reckon.sql.apart.Binders}.
+ */
 public final class Binder {
 
     private Binder() {}
@@ -54,7 +58,19 @@ public final class Binder {
             BindSettings settings,
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
-        return PlanningThread.call(() -> bindHere(fileName, () -> Script.parse(sql), settings, foresee, sources));
+        return bind(fileName, sql, settings, foresee, sources, _ -> {});
+    }
+
+    /** @param reached is told the line of each statement as its turn comes */
+    public static Pipeline bind(
+            String fileName,
+            String sql,
+            BindSettings settings,
+            Consumer<List<SourceSpec>> foresee,
+            Function<SourceSpec, Source> sources,
+            IntConsumer reached) {
+        return PlanningThread.call(
+                () -> bindHere(fileName, () -> Script.parse(sql), settings, reached, foresee, sources));
     }
 
     /**
@@ -66,7 +82,7 @@ public final class Binder {
         // The part may have no output of its own, which a pipeline needs.
         needed.add(Definition.check(Fragment.of("SELECT 1")));
         try {
-            Pipeline part = PlanningThread.call(() -> bindHere(index, () -> needed, settings, _ -> {}, _ -> {
+            Pipeline part = PlanningThread.call(() -> bindHere(index, () -> needed, settings, _ -> {}, _ -> {}, _ -> {
                 throw new Refusal("it reads a file");
             }));
             return part.indexes().stream()
@@ -99,6 +115,7 @@ public final class Binder {
             String fileName,
             Supplier<List<Definition>> script,
             BindSettings settings,
+            IntConsumer reached,
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
         try {
@@ -110,6 +127,7 @@ public final class Binder {
                     definitions,
                     ClaimedKeys.namesIn(written),
                     settings,
+                    reached,
                     spec -> known.computeIfAbsent(spec, sources));
             try (SideSessions side = new SideSessions(settings.timeZone())) {
                 return Session.withEmptyDatabase(settings.timeZone(), plain -> {
@@ -131,6 +149,7 @@ public final class Binder {
             List<Definition> definitions,
             List<String> claimed,
             BindSettings settings,
+            IntConsumer reached,
             Function<SourceSpec, Source> sources) {
         /** The second time, each statement waits to hear whether it can be taken apart. */
         Pipeline bindOnceOrTwice(Session plain, SideSessions side, Consumer<List<SourceSpec>> foresee) {
@@ -177,7 +196,7 @@ public final class Binder {
                 StatementBinder binder = new StatementBinder(
                         session, plain, then, sources, definitions, side, rel -> Rebinding.bind(plain, rel));
                 Lists.filter(definitions, definition -> definition.kind() != Definition.Kind.INDEX)
-                        .forEach(definition -> bind(binder, definition, fileName));
+                        .forEach(definition -> bind(binder, definition, fileName, reached));
                 return new Keyed(binder.steps(), Lists.map(indexes, binder::keysOf));
             });
         }
@@ -190,13 +209,14 @@ public final class Binder {
                 LookAhead ahead = new LookAhead(session, definitions, settings.variables());
                 foresee.accept(ahead.sources());
                 ahead.parse(side);
-                definitions.forEach(definition -> bind(binder, definition, fileName));
+                definitions.forEach(definition -> bind(binder, definition, fileName, reached));
                 return binder.pipeline(claimed);
             });
         }
     }
 
-    private static void bind(StatementBinder binder, Definition definition, String fileName) {
+    private static void bind(StatementBinder binder, Definition definition, String fileName, IntConsumer reached) {
+        reached.accept(definition.line());
         PlanningThread.checkpoint();
         try {
             binder.bind(definition);

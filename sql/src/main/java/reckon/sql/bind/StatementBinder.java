@@ -36,7 +36,6 @@ import reckon.sql.script.Definition;
 import reckon.sql.script.FileReads;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.Names;
-import reckon.sql.script.WrittenOut;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -56,7 +55,6 @@ final class StatementBinder {
     private final Names names;
     private final HiddenCasts casts;
     private final ComparedTexts compared;
-    private final WrittenOut writtenOut;
     private final boolean mentionsError;
     private final Checks checks = new Checks();
     private final List<UniqueIndex> indexes = new ArrayList<>();
@@ -83,7 +81,6 @@ final class StatementBinder {
         this.names = new Names(definitions, steps);
         this.casts = new HiddenCasts(session);
         this.compared = new ComparedTexts(session, context);
-        this.writtenOut = new WrittenOut(session);
         this.mentionsError = Definition.mentionedIn(definitions).contains("error");
         OpaqueStatement opaque = new OpaqueStatement(context, tables, names, compared, session, plain, settings);
         this.accepted = new StatementSteps(context, tables, names, compared, session, opaque, rebinding);
@@ -111,7 +108,6 @@ final class StatementBinder {
         Definition definition = mends.parsedWhole(written);
         Fragment body = definition.body();
         Restrictions.checkText(body, settings.variables());
-        writtenOut.check(definition);
         names.define(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
             mends.define(definition);

@@ -22,8 +22,23 @@ public final class Limits {
 
     public static final long PLAN_BYTES_PER_CHARACTER = 500;
 
-    /** Of a statement with its macros and aliases written out, beyond its own length. Any more would pass {@link #PLAN_BYTES}. */
-    static final int TERMS = 250_000;
+    /** That the optimiser would add to a statement. */
+    public static final int COPIED_TERMS = 250_000;
+
+    /** By how much the process that binds a pipeline may grow. */
+    public static final long BINDING_BYTES = 1_536L << 20;
+
+    public static final long BINDING_BYTES_PER_CHARACTER = 4_096;
+
+    /** Of that process's processor time, for each statement. A long pipeline gets more of both. */
+    public static final int BINDING_SECONDS = 30;
+
+    public static final int CHARACTERS_PER_BINDING_SECOND = 1_000;
+
+    /** Of a bound pipeline as it is sent. Planning it takes a multiple. */
+    public static final long BOUND_BYTES = 128L << 20;
+
+    public static final long BOUND_BYTES_PER_CHARACTER = 100;
 
     /** A path or an option is any constant expression, and the coordinator computes it. */
     public static final int CONSTANT_SECONDS = 30;

@@ -78,7 +78,6 @@ public final class Script {
 
     private Definition read() {
         checkBrackets();
-        CaseCopies.check(statement);
         int line = statement.line();
         Token first = statement.at(0);
         if (first.is("(") || QUERY_WORDS.contains(first.name())) {

@@ -1,0 +1,90 @@
+package reckon.sql.apart;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.index.Histories;
+import reckon.plan.index.UniqueIndex;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+
+/** Does what {@link Binder} does, in another process, and refuses a pipeline that takes too much there. Safe for any thread. */
+public final class Binders {
+    public static final Binders SHARED = new Binders(Allowance::of);
+
+    private static final WarmProcesses PROCESSES = new WarmProcesses();
+
+    private final Function<String, Allowance> allowances;
+
+    Binders(Function<String, Allowance> allowances) {
+        this.allowances = allowances;
+    }
+
+    public Pipeline bind(
+            String fileName,
+            String sql,
+            BindSettings settings,
+            Consumer<List<SourceSpec>> foresee,
+            Function<SourceSpec, Source> sources) {
+        var conversation =
+                new Conversation(job(fileName, false, sql, settings), settings.histories(), foresee, sources);
+        return conversation.pipelineOf((Word.Bound) PlanningThread.call(() -> hold(conversation, true)));
+    }
+
+    /** See {@link Binder#indexOfVariables}. */
+    public Optional<UniqueIndex> indexOfVariables(String sql, String index, BindSettings settings) {
+        var conversation = new Conversation(job(index, true, sql, settings), settings.histories(), _ -> {}, spec -> {
+            throw new IllegalStateException("an index of variables reads " + spec);
+        });
+        return Optional.ofNullable(((Word.BoundIndex) PlanningThread.call(() -> hold(conversation, true))).index());
+    }
+
+    private Word.Job job(String name, boolean onlyIndex, String sql, BindSettings settings) {
+        Histories histories = settings.histories();
+        return new Word.Job(
+                name,
+                onlyIndex,
+                sql,
+                settings.variables(),
+                settings.admitted(),
+                settings.timeZone(),
+                histories.waivers(),
+                histories.buildsClaims(),
+                allowances.apply(sql));
+    }
+
+    /** @param mayRepeat if the process is ended from outside, as by a machine that is short of memory */
+    private static Word hold(Conversation conversation, boolean mayRepeat) {
+        BindingProcess process = PROCESSES.take();
+        AtomicBoolean isOurs = new AtomicBoolean(true);
+        Runnable end = () -> {
+            if (isOurs.getAndSet(false)) {
+                PROCESSES.end(process);
+            }
+        };
+        try {
+            Word outcome = conversation.holdWith(process, end);
+            if (isOurs.getAndSet(false)) {
+                PROCESSES.giveBack(process);
+            }
+            return conversation.unlessFailed(outcome);
+        } catch (IOException _) {
+            PlanningThread.checkpoint();
+            ReckonException failure = conversation.endedWith(process.end());
+            if (!mayRepeat || !failure.kind().isTransient()) {
+                throw failure;
+            }
+        } finally {
+            end.run();
+        }
+        return hold(conversation, false);
+    }
+}

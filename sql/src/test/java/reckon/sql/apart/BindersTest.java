@@ -1,0 +1,162 @@
+package reckon.sql.apart;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Type;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BindersTest {
+    private static final BindSettings SETTINGS = new BindSettings(
+            Map.of("depot", "Köln \uD83D\uDE9A"), Instant.parse("2027-01-02T03:04:05.678901Z"), "Europe/Berlin");
+
+    private static final String ORDINARY = """
+            CREATE VIEW a AS FROM 'b.parquet' JOIN 'a.parquet' USING (v);
+            CREATE TABLE o AS SELECT v, getvariable('depot') AS depot, now() AS seen, sum(v * 1.5) AS s FROM a GROUP BY ROLLUP (v);
+            CREATE UNIQUE INDEX once ON o (depot, v);
+            """;
+
+    private static final String STARS =
+            "CREATE TABLE o AS SELECT count(*) FROM " + nested("(SELECT *, * FROM %s)", "range(3)");
+
+    private static String nested(String form, String core) {
+        return Stream.iterate(core, form::formatted).skip(30).findFirst().orElseThrow();
+    }
+
+    private static String selecting(String items) {
+        return "CREATE TABLE o AS SELECT " + items + " FROM 'a.parquet'";
+    }
+
+    private static Source source(SourceSpec spec) {
+        return new Source(spec, List.of(new Source.Field("v", Type.BIGINT, 1)), List.of(), new TreeMap<>());
+    }
+
+    private static Pipeline bind(Binders binders, String sql, Function<SourceSpec, Source> sources) {
+        return binders.bind("p.sql", sql, SETTINGS, _ -> {}, sources);
+    }
+
+    private static void assertAnOrdinaryOneIsBound() {
+        assertThat(bind(Binders.SHARED, ORDINARY, BindersTest::source))
+                .isEqualTo(Binder.bind("p.sql", ORDINARY, SETTINGS, BindersTest::source));
+    }
+
+    private static void assertRefused(Binders binders, String sql, String... words) {
+        assertThatThrownBy(() -> bind(binders, sql, BindersTest::source))
+                .hasFieldOrPropertyWithValue("kind", Kind.USAGE)
+                .hasMessageContaining("grows too large")
+                .hasMessageContainingAll(words);
+    }
+
+    static Stream<String> swelling() {
+        return Stream.of(
+                STARS,
+                "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b;" + selecting(nested("twice(%s, 1)", "v") + " AS w"),
+                selecting(nested("nullif(%s, 1)", "v") + " AS w"),
+                selecting(nested("CASE %s WHEN 1 THEN 1 WHEN 2 THEN 3 END", "v") + " AS w"),
+                selecting(IntStream.range(0, 30)
+                        .mapToObj(n -> ", v%1$d + v%1$d AS v%2$d".formatted(n, n + 1))
+                        .collect(Collectors.joining("", "v AS v0", ""))));
+    }
+
+    /** With a small allowance, since filling the real one takes up to half a minute. */
+    @ParameterizedTest
+    @MethodSource("swelling")
+    @EnabledOnOs(OS.LINUX)
+    void aShortStatementThatSwellsIsRefused(String sql) {
+        assertAnOrdinaryOneIsBound();
+        assertRefused(new Binders(_ -> new Allowance(100 << 20, 60, 1 << 20)), sql, "100 MiB");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aConstantOfGigabytesIsRefusedAtItsLineAndOneOfMegabytesIsNot() {
+        String sql = "CREATE VIEW a AS SELECT 1;\n" + selecting("v") + " LIMIT len(range(%d))";
+        assertThat(bind(Binders.SHARED, sql.formatted(2_000_000), BindersTest::source)
+                        .steps())
+                .isNotEmpty();
+        assertRefused(Binders.SHARED, sql.formatted(900_000_000), "p.sql:2:", "1536 MiB");
+    }
+
+    @Test
+    void processorTimeAndTheResultAreLimited() {
+        assertRefused(new Binders(_ -> new Allowance(1 << 30, 1, 1 << 20)), STARS, "1 s of processor time");
+        assertRefused(new Binders(_ -> new Allowance(1 << 30, 60, 100)), ORDINARY, "its plan has over");
+    }
+
+    @Test
+    void theFailureOfASourceKeepsItsKindAndCause() {
+        var missing = new NoSuchFileException("a.parquet");
+        assertThatThrownBy(() -> bind(Binders.SHARED, "\n" + selecting("v"), _ -> {
+                    throw new ReckonException(Kind.THROTTLED, "slow down", missing);
+                }))
+                .hasMessage("p.sql:2: slow down")
+                .hasFieldOrPropertyWithValue("kind", Kind.THROTTLED)
+                .rootCause()
+                .isSameAs(missing);
+        assertAnOrdinaryOneIsBound();
+    }
+
+    @Test
+    void aPipelineWhoseInputDoesNotAnswerHoldsUpNoOther() {
+        Pipeline waiting = bind(Binders.SHARED, selecting("v"), spec -> {
+            CompletableFuture.runAsync(BindersTest::assertAnOrdinaryOneIsBound, Thread::startVirtualThread)
+                    .join();
+            return source(spec);
+        });
+        assertThat(waiting.sources()).hasSize(1);
+    }
+
+    @Test
+    void aProcessThatIsKilledIsReplacedAndItsJobDoneAgain() {
+        CompletableFuture<Boolean> killed = new CompletableFuture<>();
+        Pipeline bound = bind(Binders.SHARED, ORDINARY, spec -> {
+            if (killed.complete(true)) {
+                ProcessHandle.current().children().forEach(child -> {
+                    child.destroyForcibly();
+                    child.onExit().join();
+                });
+            }
+            return source(spec);
+        });
+        assertThat(bound).isEqualTo(Binder.bind("p.sql", ORDINARY, SETTINGS, BindersTest::source));
+    }
+
+    @Test
+    void bindingEndsOnceNobodyWaitsForIt() {
+        CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        CompletableFuture<Pipeline> end = new CompletableFuture<>();
+        assertThatThrownBy(() -> PlanningThread.call(
+                        () -> end.completeAsync(
+                                () -> Binders.SHARED.bind(
+                                        "p.sql", STARS, SETTINGS, _ -> begun.complete(true), BindersTest::source),
+                                Runnable::run),
+                        () -> assertThat(begun).as("too late").isNotDone()))
+                .hasMessageContaining("too late");
+        assertThat(end.handle((_, failure) -> failure).join()).hasCauseInstanceOf(CancellationException.class);
+    }
+}
