@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import reckon.sql.cast.InstantsToBytes;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -158,6 +159,7 @@ public final class Databases {
     public static void replaceBuiltIns(long connection) {
         NanosecondCasts.register(connection);
         CastsToNanoseconds.register(connection);
+        InstantsToBytes.register(connection);
         ReleasedNumbers.register(connection);
         ShiftedNanoseconds.register(connection);
     }

@@ -1,5 +1,6 @@
 package reckon.acceptance.sql;
 
+import reckon.acceptance.known.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,7 @@ class AsReleasedTest {
             SELECT parse_dirname('a/b.c', nullif(i::VARCHAR, '0')) FROM t WHERE i = 0              | a
             SELECT i FROM t WHERE i < 2 ORDER BY (if(i = 0, 'B', 'a') COLLATE nocase, i) LIMIT 1   | 1
             SELECT typeof(k::DECIMAL(18, 2) + k::DECIMAL(18, 2)) FROM t WHERE i = 1                | DECIMAL(19,2)
+            SELECT list_sort([to_hours(47 + i), INTERVAL '1 month -29 days', INTERVAL '1 day -1 hour'])::VARCHAR[] FROM t WHERE i = 1 | ['1 day -01:00:00', 1 month -29 days, '48:00:00']
             SELECT 'nan'::DOUBLE AS a, k + -a = a, next_number('A', 1) FROM t WHERE i = 1          | nan,true,1
             """)
     void aResultIsThatOfTheManual(String query, String expected) {
@@ -284,6 +286,8 @@ class AsReleasedTest {
                 "PIVOT (SELECT k, x FROM v) ON k IN (0, 1) USING stddev(x)",
                 "SELECT list_var_samp([x, 1]) FROM v",
                 "SELECT corr(x, i) FROM v",
+                "SELECT regr_r2(x, i) FROM v",
+                "PIVOT v ON k IN (0, 1) USING corr(x, i)",
                 "SELECT regr_intercept(i, x) FILTER (k = 1) OVER () FROM v"
             })
     void aVarianceThatIsNotFiniteRaises(String query, @TempDir Path out) {
@@ -297,13 +301,37 @@ class AsReleasedTest {
                 .hasMessageContaining("a variance is out of range");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT "median(x)" FROM (SELECT median(x) FROM unnest([8.24, -8.93]) t(x))       | -0.35
+            SELECT "stddev(x)" FROM (SELECT stddev(x) FROM v)                                | 1.0
+            UNPIVOT (SELECT stddev(x) FROM v) ON COLUMNS(*)                                  | stddev(x),1.0
+            SELECT stddev(x) FROM v UNION BY NAME SELECT 1 AS "stddev(x)"                    | 1.0
+            SELECT to_json(s) FROM (SELECT DISTINCT stddev(x) OVER w FROM v WINDOW w AS ()) s | {"stddev(x) OVER ()":1.0}
+            SELECT to_json(p) FROM (PIVOT v ON k IN (0) USING sum(x), stddev(x)) p           | {"0_sum(x)":3.0,"0_stddev(x)":1.0}
+            SELECT to_json(p) FROM v PIVOT (sum(x), stddev(x) FOR k IN (0)) p                | {"0_sum(x)":3.0,"0_stddev(x)":1.0}
+            UNPIVOT (SELECT DISTINCT abs(k) FROM v) ON COLUMNS(*)                            | abs(k),7
+            SELECT to_json(s) FROM (SELECT max(t::BIGINT) FROM (SELECT k::VARCHAR AS t FROM v)) s LIMIT 100 PERCENT | {"max(CAST(t AS BIGINT))":0}
+            PIVOT v ON k IN (0) USING regr_slope(2 * x, x), stddev(x)                        | 2.0,1.0
+            SELECT regr_r2(if(x = 1, 'nan'::DOUBLE, x), k) IS NULL FROM v                    | true
+            SELECT max(split.b) FROM v split(a, b)                                           | 2.0
+            SELECT stddev(d) FROM variance(2), split(1)                                      | 1.0
+            """)
+    void aRewriteChangesNoNameAndRefusesNothingSound(String query, String expected) {
+        String sql = """
+                CREATE VIEW v AS SELECT 0 AS k, i::DOUBLE AS x FROM 't/*.parquet' WHERE i < 3;
+                CREATE MACRO abs(x) AS 7;
+                CREATE MACRO variance(n) AS TABLE SELECT x - n AS d FROM v;
+                CREATE MACRO split(n) AS TABLE SELECT n;
+                CREATE TABLE result AS\s""" + query;
+        assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected);
+    }
+
     @Test
-    void aQuantileThatCannotBeRewrittenIsRefused() {
-        String sql =
-                "CREATE TABLE result AS SELECT \"median(x)\" FROM (SELECT median(x) %s FROM unnest([8.24, -8.93]) t(x))";
-        assertThatThrownBy(() -> engine.plan(sql.formatted(""), InProcess.OPTIONS))
-                .hasMessageContaining("an alias");
-        assertThat(rows(engine.check(sql.formatted("AS \"median(x)\""), InProcess.OPTIONS)))
-                .containsExactly("-0.35");
+    void aMacrosInnerColumnKeepsItsName() {
+        List<String> names = rows(engine.check("""
+                CREATE MACRO spread() AS TABLE SELECT stddev(x) FROM (SELECT i::DOUBLE AS x FROM 't/*.parquet');
+                CREATE TABLE result AS SELECT name FROM (UNPIVOT (FROM spread()) ON COLUMNS(*))""", InProcess.OPTIONS));
+        ExpectedToFail.because("it is named after the rewritten formula", () -> assertThat(names).containsExactly("stddev(x)"));
     }
 }

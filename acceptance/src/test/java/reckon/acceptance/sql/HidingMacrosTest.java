@@ -45,6 +45,8 @@ class HidingMacrosTest {
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             CREATE TABLE r AS FROM t; CREATE UNIQUE INDEX billed ON r (shipment) => Unique index billed
             CREATE TABLE r AS SELECT day::DATE FROM t => not wholly of the type DATE
+            CREATE MACRO position(x) AS 0; CREATE TABLE r AS SELECT position('a' IN day) FROM t => call it with commas
+            CREATE MACRO trim(x) AS 0; CREATE TABLE r AS SELECT trim(BOTH FROM day) FROM t => call it with commas
             CREATE MACRO "+"(a, b) AS 0; CREATE TABLE r AS FROM t => cannot be defined again
             CREATE MACRO f(x) AS abs(x); CREATE MACRO abs(x) AS 0; CREATE TABLE r AS FROM t => define it before that line
             """)
@@ -111,5 +113,13 @@ class HidingMacrosTest {
         Path output = engine.check("CREATE MACRO range" + macro + "; CREATE TABLE r AS " + query, InProcess.OPTIONS)
                 .output();
         assertThat(RunningCluster.rows("FROM '" + output + "/r/*.parquet'")).containsExactly(row);
+    }
+
+    @Test
+    void aMacroHidesNoOtherFunctionThatIsSpeltWithItsName() {
+        String sql = MACROS + "CREATE MACRO count(x) AS 99; CREATE MACRO trim(x) AS 'own';"
+                + " CREATE TABLE r AS SELECT count(*), count(1), trim(LEADING 'x' FROM 'xa'), trim('xa') FROM t";
+        assertThat(RunningCluster.rows("FROM '" + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
+                .containsExactly("2,99,a,own");
     }
 }

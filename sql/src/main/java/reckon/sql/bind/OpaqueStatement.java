@@ -1,5 +1,6 @@
 package reckon.sql.bind;
 
+import reckon.sql.script.GeneratedNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,7 +70,7 @@ record OpaqueStatement(
                 .map(column -> context.columns().create(Nodes.text(column, "alias"), Types.of(column)))
                 .toList();
         Column position = context.columns().create("position", Type.BIGINT);
-        String query = definition.select(selfContained(definition.body(), sources));
+        String query = GeneratedNames.asAliases(Fragment.of(definition.select(selfContained(definition.body(), sources))), plain);
         if (ComparedTexts.unproven(plan, context).findAny().isPresent()) {
             query = compared.withGuards(query)
                     .orElseThrow(() -> cannotShare(

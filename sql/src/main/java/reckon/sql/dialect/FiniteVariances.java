@@ -1,16 +1,16 @@
 package reckon.sql.dialect;
 
+import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.Types;
-import reckon.sql.bind.Restrictions;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Fragment;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +27,9 @@ public record FiniteVariances() implements Mend {
     /** A function of {@link ReleasedNumbers}, which returns its argument or raises. */
     static final String CHECK = "checked variance";
 
+    /** Another, which also raises for a value whose squares could add up to an infinity. */
+    static final String CHECK_VALUE = "checked observation";
+
     private static final String GUARD = "finite variance";
 
     static final String MACRO = "CREATE MACRO %1$s(v) AS %2$s(v), (x, v) AS CASE WHEN %2$s(v) < 'inf' THEN x END"
@@ -35,12 +38,12 @@ public record FiniteVariances() implements Mend {
     private static final Pattern VARIANCE =
             Pattern.compile("(list_)?(stddev|variance|(stddev|var)_(pop|samp)|sem)|regr_s(xx|yy)");
 
-    /** These are NaN for constant values too, so their variances are computed beside them. */
-    private static final Map<String, List<String>> DIVISORS = Map.of(
-            "corr", List.of("regr_sxx", "regr_syy"),
-            "regr_r2", List.of("regr_sxx", "regr_syy"),
-            "regr_slope", List.of("regr_sxx"),
-            "regr_intercept", List.of("regr_sxx"));
+    /** These are NaN for constant values too, so the variances of x and y are computed beside them. */
+    private static final Map<String, String> DIVISORS = Map.of(
+            "corr", "%1$s + %2$s",
+            "regr_r2", "CASE WHEN %1$s = 0 THEN 0 ELSE %1$s + %2$s END",
+            "regr_slope", "%1$s",
+            "regr_intercept", "%1$s");
 
     /** A plan does not tell which of its calls have a guard. */
     @Override
@@ -74,11 +77,15 @@ public record FiniteVariances() implements Mend {
         return VARIANCE.matcher(function).matches() || DIVISORS.containsKey(function);
     }
 
+    private static boolean hasCheckedValues(Fragment sql, int call) {
+        return sql.items(call + 1).stream().anyMatch(value -> value.callAt(0).equals(CHECK_VALUE));
+    }
+
     /** The outermost ones. */
     private static List<Integer> unguardedIn(Fragment sql) {
         List<Integer> calls = new ArrayList<>();
         for (int call = 0; call < sql.size(); call++) {
-            if (needsGuard(ReleasedCalls.meant(sql, call)) && !Restrictions.hasColumnList(sql, call)) {
+            if (needsGuard(ReleasedCalls.meant(sql, call)) && !HidingMacros.namesTable(sql, call) && !hasCheckedValues(sql, call)) {
                 int last = sql.endOfCall(call);
                 int dot = sql.at(last + 1).is(")") ? last + 2 : last + 1;
                 if (sql.callAt(dot + 1).equals(GUARD)) {
@@ -98,10 +105,30 @@ public record FiniteVariances() implements Mend {
                 unguardedIn(sql).stream().map(call -> guarded(sql, call)).toList());
     }
 
+    /** A PIVOT takes one aggregate for each column, so there the values are checked, even those that it leaves out. */
+    @Override
+    public String rewritten(Mends.Query query) {
+        String exact = rewritten(query.statement().body());
+        return query.planWith(exact).isPresent()
+                ? exact
+                : rewritten(Fragment.of(withCheckedValues(query.statement().body())));
+    }
+
+    private static String withCheckedValues(Fragment sql) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int call : Lists.filter(unguardedIn(sql), call -> DIVISORS.containsKey(sql.callAt(call)))) {
+            int first = call + (sql.at(call + 2).is("distinct") || sql.at(call + 2).is("all") ? 3 : 2);
+            int end = sql.next(first, "order");
+            edits.add(new Fragment.Edit(first, end - 1, Sql.commas(
+                    sql.items(first, end), value -> Sql.identifier(CHECK_VALUE) + "(" + value.text() + ")")));
+        }
+        return sql.text(edits);
+    }
+
     private Fragment.Edit guarded(Fragment sql, int call) {
         int last = sql.endOfCall(call);
         String rest = rewritten(sql.slice(call + 1, last + 1));
-        List<String> divisors = DIVISORS.getOrDefault(sql.callAt(call), List.of());
+        String divisors = DIVISORS.getOrDefault(sql.callAt(call), "");
         int first = sql.startOfName(call);
         if (sql.at(first - 1).is(".")) {
             if (!divisors.isEmpty()) {
@@ -110,7 +137,7 @@ public record FiniteVariances() implements Mend {
             return new Fragment.Edit(call + 1, last, rest + "." + Sql.identifier(GUARD) + "()");
         }
         String before = first < call ? sql.slice(first, call).text() : "";
-        String variances = divisors.stream().map(name -> before + name + rest).collect(Collectors.joining(" + "));
+        String variances = divisors.formatted(before + "regr_sxx" + rest, before + "regr_syy" + rest);
         return new Fragment.Edit(
                 first,
                 last,
@@ -120,6 +147,6 @@ public record FiniteVariances() implements Mend {
     @Override
     public String refusal() {
         return "a variance or correlation of DOUBLE fails on NaN, and this one cannot be checked; write it as"
-                + " corr(y, x) AS name in a SELECT, with FILTER in place of a PIVOT and with OVER outside a macro";
+                + " corr(y, x) AS name in a SELECT, with OVER outside a macro";
     }
 }

@@ -15,7 +15,7 @@ import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
 import reckon.sql.Types;
-import reckon.sql.bind.Restrictions;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Fragment;
 import tools.jackson.databind.JsonNode;
 
@@ -114,7 +114,7 @@ record IntervalOrder(Session session, Predicate<String> isMacro) implements Mend
             String function = sql.callAt(call);
             if (!function.matches("least|greatest|min|max")
                     || isMacro.test(function)
-                    || Restrictions.hasColumnList(sql, call)) {
+                    || HidingMacros.namesTable(sql, call)) {
                 continue;
             }
             int close = sql.closing(call + 1);

@@ -1,5 +1,6 @@
 package reckon.sql.dialect;
 
+import reckon.sql.script.GeneratedNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class Mends {
                 new MixedFormats(session),
                 new OrderedOffsets(),
                 new FiniteVariances(),
+ new JsonInstants(session),
                 new ReleasedArguments());
     }
 
@@ -87,7 +89,8 @@ public final class Mends {
             if (mend.mayBeIn(query) && (mend.isAmong(nodes) || mend.hidesIn(query))) {
                 try {
                     called.forEach(macro -> rewrite(macro, mend));
-                    statement = statement.with(writtenPlan, mend.rewritten(query));
+                    statement = withAliases(statement, writtenPlan);
+                    statement = statement.with(writtenPlan, mend.rewritten(new Query(statement, query.texts(), planner)));
                     nodes = Nodes.all(planner.apply(statement));
                 } catch (Refusal _) {
                     throw new Refusal(mend.refusal());
@@ -98,7 +101,13 @@ public final class Mends {
                 called = calledBy(statement);
             }
         }
-        return HidingMacros.withWrittenNames(statement, writtenPlan);
+        boolean mayBeRenamed = !called.isEmpty() || ReleasedCalls.anyIn(statement.body());
+        return HidingMacros.withWrittenNames(mayBeRenamed ? withAliases(statement, writtenPlan) : statement, writtenPlan);
+    }
+
+    private Definition withAliases(Definition statement, JsonNode plan) {
+        String text = GeneratedNames.asAliases(statement.body(), session);
+        return text.equals(statement.body().text()) ? statement : statement.with(plan, text);
     }
 
     /** A macro's formulas also come by themselves, since a call after its AS would look like an alias. */

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import reckon.sql.Sql;
-import reckon.sql.bind.Restrictions;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.Token;
 import tools.jackson.databind.JsonNode;
@@ -74,7 +74,7 @@ public record ReleasedArguments() implements Mend {
         List<Fragment.Edit> edits = new ArrayList<>();
         for (int call = 0; call < sql.size(); call++) {
             String function = BY_ALIAS.get(sql.callAt(call));
-            if (function != null && !Restrictions.hasColumnList(sql, call) && mayDiffer(function, sql, call)) {
+            if (function != null && !HidingMacros.namesTable(sql, call) && mayDiffer(function, sql, call)) {
                 int first = ReleasedCalls.followsValue(sql, call) ? call : sql.startOfName(call);
                 edits.add(new Fragment.Edit(first, call, Sql.identifier("released " + function)));
             }

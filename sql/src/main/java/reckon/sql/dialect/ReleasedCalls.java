@@ -1,5 +1,7 @@
 package reckon.sql.dialect;
 
+import reckon.sql.script.HidingMacros;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -157,6 +159,11 @@ public final class ReleasedCalls {
         return rewritten.orElse(statement);
     }
 
+    /** Whether the text has a call that may be rewritten. */
+    static boolean anyIn(Fragment sql) {
+        return IntStream.range(0, sql.size()).anyMatch(call -> IN_PLANS.containsKey(meant(sql, call)));
+    }
+
     /** No plan shows a call on constants, so those that the text and its macros have count too. */
     private void addScalars(Fragment sql, Set<String> functions, Set<String> seenMacros) {
         for (int call = 0; call < sql.size(); call++) {
@@ -202,7 +209,7 @@ public final class ReleasedCalls {
                 }
             } else if (choice.functions.contains(IN_PLANS.getOrDefault(meant(sql, index), ""))
                     && !(sql.at(index + 2).is("null") && function.startsWith("list_"))
-                    && !Restrictions.hasColumnList(sql, index)
+                    && !HidingMacros.namesTable(sql, index)
                     && (followsValue(sql, index) || !sql.items(index + 1).isEmpty())) {
                 if (function.equals("concat_ws")) {
                     edits.add(joinedTexts(sql, index, choice));

@@ -1,5 +1,7 @@
 package reckon.sql.reference;
 
+import reckon.sql.script.Fragment;
+import reckon.sql.script.GeneratedNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -127,7 +129,7 @@ final class ReferenceStatements {
                         mended, plan, form -> plan(form.select(overEmpty(form))).isPresent()))
                 .orElse(mended);
         String overEmpty = overEmpty(definition);
-        String query = definition.select(overEmpty);
+        String query = GeneratedNames.asAliases(Fragment.of(definition.select(overEmpty)), session);
         Optional<JsonNode> plan = plan(query);
         if (plan.isPresent()) {
 

@@ -109,11 +109,37 @@ public final class HidingMacros {
             if (isHidden(sql, call, hidden)
                     && !replacesColumns(sql, call)
                     && !isOfSystem(sql, call)
-                    && (opensFormula(statement, call) || !Restrictions.hasColumnList(sql, call))) {
+                    && !callsAnother(sql, call)
+                    && (opensFormula(statement, call) || !isAlias(sql, call))) {
+                requireCommas(sql, call);
                 edits.add(new Fragment.Edit(call, call, Sql.identifier(PREFIX + sql.callAt(call))));
             }
         }
         return edits;
+    }
+
+    /** To DuckDB these are {@code count_star}, {@code ltrim} and {@code rtrim}. */
+    private static boolean callsAnother(Fragment sql, int call) {
+        Token first = sql.at(call + 2);
+        return switch (sql.callAt(call)) {
+            case "count" -> first.is("*") || (first.is(")") && !sql.at(call - 1).is("."));
+            case "trim" -> first.is("leading") || first.is("trailing");
+            default -> false;
+        };
+    }
+
+    /** Only a function's own name can be followed by keywords. */
+    private static void requireCommas(Fragment sql, int call) {
+        String[] keywords = switch (sql.callAt(call)) {
+            case "position" -> new String[] {"in"};
+            case "trim", "substring", "overlay" -> new String[] {"both", "from", "for"};
+            default -> new String[] {};
+        };
+        int keyword = sql.next(call + 2, keywords);
+        if (sql.items(call + 1).size() == 1 && keyword < sql.closing(call + 1) && !sql.at(keyword - 1).is("distinct")) {
+            throw new Refusal(sql.at(call).line(), "the macro " + sql.callAt(call) + " hides the function that takes "
+                    + sql.at(keyword).text() + "; call it with commas, or give the macro another name");
+        }
     }
 
     private static boolean isTable(Definition macro) {
@@ -127,6 +153,19 @@ public final class HidingMacros {
         }
         boolean givesTable = BuiltIns.givesTable(name) && (!BuiltIns.givesValue(name) || startsTable(sql, call));
         return hidden.contains(new Hidden(name, givesTable));
+    }
+
+    /** Whether what looks like a call of a scalar function is that of a table macro, or a table's alias with its columns. */
+    public static boolean namesTable(Fragment sql, int call) {
+        return isAlias(sql, call) || startsTable(sql, call);
+    }
+
+    private static boolean isAlias(Fragment sql, int name) {
+        Token before = sql.at(name - 1);
+        return Restrictions.hasColumnList(sql, name)
+                || (!before.name().isEmpty()
+                        && startsTable(sql, name - 1)
+                        && (before.kind() == Token.Kind.QUOTED_NAME || !BuiltIns.isKeyword(before.name())));
     }
 
     private static boolean startsTable(Fragment sql, int first) {

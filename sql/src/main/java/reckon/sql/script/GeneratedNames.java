@@ -1,0 +1,101 @@
+package reckon.sql.script;
+
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.Sql;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * DuckDB names a column without an alias after its formula, so a rewrite would rename it. An outer query can see that name,
+ * as in {@code UNPIVOT}, {@code UNION BY NAME} or {@code to_json}. So it becomes an alias first.
+ *
+ * <pre>FROM (SELECT stddev(x) FROM t)  =>  FROM (SELECT stddev(x) AS "stddev(x)" FROM t)</pre>
+ */
+public final class GeneratedNames {
+    private static final String[] AFTER_COLUMNS =
+            "from where group having window qualify using order limit offset fetch union except intersect".split(" ");
+    private static final String SELECT = "SELECT ";
+
+    private final Fragment sql;
+    private final Session session;
+    private final List<Fragment.Edit> edits = new ArrayList<>();
+
+    /** The tokens of columns that DuckDB names only as it binds them. An alias in one would show in that name. */
+    private final BitSet untouched = new BitSet();
+
+    private GeneratedNames(Fragment sql, Session session) {
+        this.sql = sql;
+        this.session = session;
+    }
+
+    public static String asAliases(Fragment sql, Session session) {
+        GeneratedNames names = new GeneratedNames(sql, session);
+        for (int index = 0; index < sql.size(); index = names.untouched.nextClearBit(index + 1)) {
+            if (sql.at(index).is("select") && names.givesNames(index)) {
+                names.inSelect(index);
+            } else if (sql.at(index).is("pivot") && names.givesNames(index)) {
+                names.inPivot(index);
+            }
+        }
+        return sql.text(names.edits);
+    }
+
+    private boolean givesNames(int keyword) {
+        return Stream.of("union", "except", "intersect", "all", "distinct", "as", ".").noneMatch(sql.at(keyword - 1)::is);
+    }
+
+    private void inSelect(int select) {
+        int first = select + (sql.at(select + 1).is("distinct") || sql.at(select + 1).is("all") ? 2 : 1);
+        first = sql.at(first).is("on") ? sql.closing(first + 1) + 1 : first;
+        int end = sql.next(first, AFTER_COLUMNS);
+        while (end > first && (sql.at(end - 1).is("distinct") || (sql.at(end - 1).is("within") && sql.at(end + 1).is("(")))) {
+            end = sql.next(end + 1, AFTER_COLUMNS);
+        }
+        int window = sql.next(end, "window", "select");
+        addAliases(first, end, sql.at(window).is("window") ? sql.slice(window, sql.next(window + 1, AFTER_COLUMNS)).text() : "");
+    }
+
+    /** Its aggregates show in its names only if there are several. */
+    private void inPivot(int pivot) {
+        boolean isStandard = sql.at(pivot + 1).is("(") && sql.at(sql.next(pivot + 2, "for")).is("for");
+        int before = isStandard ? pivot + 1 : sql.next(sql.next(pivot + 1, "on"), "using");
+        int end = isStandard ? sql.next(before + 1, "for") : sql.next(before + 1, AFTER_COLUMNS);
+        if ((isStandard || sql.at(before).is("using")) && sql.items(before + 1, end).size() > 1) {
+            addAliases(before + 1, end, "");
+        }
+    }
+
+    private void addAliases(int first, int end, String windows) {
+        int start = first;
+        for (Fragment column : sql.items(first, end)) {
+            boolean hasCallOrCast = column.tokens().stream().anyMatch(token -> token.is("(") || token.is(":"));
+            try {
+                if (hasCallOrCast && !column.at(column.size() - 2).is("as")) {
+                    addAlias(SELECT + column.text() + " " + windows, start, start + column.size() - 1);
+                }
+            } catch (Refusal _) {
+                // Binding the statement has the better message.
+            }
+            start += column.size() + 1;
+        }
+    }
+
+    private void addAlias(String query, int first, int last) {
+        JsonNode formula = session.syntaxTree(query, 0).at("/statements/0/node/select_list/0");
+        if (!Nodes.text(formula, "alias").isEmpty() || Nodes.text(formula, "class").equals("COLUMN_REF")) {
+            return;
+        }
+        if (Nodes.all(formula).stream().anyMatch(node -> Nodes.text(node, "class").matches("STAR|SUBQUERY|POSITIONAL_REFERENCE"))) {
+            untouched.set(first, last);
+            return;
+        }
+        String spelt = session.evaluate("system.main.json_deserialize_sql(system.main.json_serialize_sql(" + Sql.literal(query) + "))");
+        String name = HidingMacros.asWritten(String.valueOf(spelt).substring(SELECT.length()));
+        edits.add(new Fragment.Edit(last, last, sql.slice(last, last + 1).text() + " AS " + Sql.identifier(name)));
+    }
+}
