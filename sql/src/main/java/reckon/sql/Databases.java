@@ -1,6 +1,5 @@
 package reckon.sql;
 
-import reckon.sql.cast.InstantsToBytes;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.sql.bind.Checks;
 import reckon.sql.cast.CastApi;
 import reckon.sql.cast.CastsToNanoseconds;
+import reckon.sql.cast.InstantsToBytes;
 import reckon.sql.cast.NanosecondCasts;
 import reckon.sql.cast.TimeGuards;
 import reckon.sql.cast.WholeText;

@@ -1,6 +1,5 @@
 package reckon.acceptance.sql;
 
-import reckon.acceptance.known.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.sql.reference.ReferenceRun;
 
@@ -332,6 +332,8 @@ class AsReleasedTest {
         List<String> names = rows(engine.check("""
                 CREATE MACRO spread() AS TABLE SELECT stddev(x) FROM (SELECT i::DOUBLE AS x FROM 't/*.parquet');
                 CREATE TABLE result AS SELECT name FROM (UNPIVOT (FROM spread()) ON COLUMNS(*))""", InProcess.OPTIONS));
-        ExpectedToFail.because("it is named after the rewritten formula", () -> assertThat(names).containsExactly("stddev(x)"));
+        ExpectedToFail.because(
+                "it is named after the rewritten formula",
+                () -> assertThat(names).containsExactly("stddev(x)"));
     }
 }

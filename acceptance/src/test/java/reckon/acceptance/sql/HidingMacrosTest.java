@@ -119,7 +119,8 @@ class HidingMacrosTest {
     void aMacroHidesNoOtherFunctionThatIsSpeltWithItsName() {
         String sql = MACROS + "CREATE MACRO count(x) AS 99; CREATE MACRO trim(x) AS 'own';"
                 + " CREATE TABLE r AS SELECT count(*), count(1), trim(LEADING 'x' FROM 'xa'), trim('xa') FROM t";
-        assertThat(RunningCluster.rows("FROM '" + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
+        assertThat(RunningCluster.rows(
+                        "FROM '" + engine.check(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
                 .containsExactly("2,99,a,own");
     }
 }

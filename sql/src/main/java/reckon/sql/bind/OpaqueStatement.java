@@ -1,6 +1,5 @@
 package reckon.sql.bind;
 
-import reckon.sql.script.GeneratedNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +29,7 @@ import reckon.sql.lower.PlanReader;
 import reckon.sql.lower.Relation;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.GeneratedNames;
 import reckon.sql.script.Names;
 import reckon.sql.script.Token;
 import reckon.sql.write.ExprWriter;
@@ -70,7 +70,8 @@ record OpaqueStatement(
                 .map(column -> context.columns().create(Nodes.text(column, "alias"), Types.of(column)))
                 .toList();
         Column position = context.columns().create("position", Type.BIGINT);
-        String query = GeneratedNames.asAliases(Fragment.of(definition.select(selfContained(definition.body(), sources))), plain);
+        String query = GeneratedNames.asAliases(
+                Fragment.of(definition.select(selfContained(definition.body(), sources))), plain);
         if (ComparedTexts.unproven(plan, context).findAny().isPresent()) {
             query = compared.withGuards(query)
                     .orElseThrow(() -> cannotShare(

@@ -49,7 +49,8 @@ public final class InstantsToBytes {
                 for (long row = 0; row < rows; row++) {
                     if ((byte) CastApi.VALIDITY_ROW_IS_VALID.call(validity, row) != 0) {
                         String text = textOf(MEMORY.get(JAVA_LONG, values + row * Long.BYTES));
-                        CastApi.VECTOR_ASSIGN_STRING_ELEMENT.call(output, row, arena.allocateFrom(text).address());
+                        CastApi.VECTOR_ASSIGN_STRING_ELEMENT.call(
+                                output, row, arena.allocateFrom(text).address());
                     }
                 }
             }

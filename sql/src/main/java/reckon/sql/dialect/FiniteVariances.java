@@ -1,17 +1,17 @@
 package reckon.sql.dialect;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.Types;
-import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -85,7 +85,9 @@ public record FiniteVariances() implements Mend {
     private static List<Integer> unguardedIn(Fragment sql) {
         List<Integer> calls = new ArrayList<>();
         for (int call = 0; call < sql.size(); call++) {
-            if (needsGuard(ReleasedCalls.meant(sql, call)) && !HidingMacros.namesTable(sql, call) && !hasCheckedValues(sql, call)) {
+            if (needsGuard(ReleasedCalls.meant(sql, call))
+                    && !HidingMacros.namesTable(sql, call)
+                    && !hasCheckedValues(sql, call)) {
                 int last = sql.endOfCall(call);
                 int dot = sql.at(last + 1).is(")") ? last + 2 : last + 1;
                 if (sql.callAt(dot + 1).equals(GUARD)) {
@@ -117,10 +119,14 @@ public record FiniteVariances() implements Mend {
     private static String withCheckedValues(Fragment sql) {
         List<Fragment.Edit> edits = new ArrayList<>();
         for (int call : Lists.filter(unguardedIn(sql), call -> DIVISORS.containsKey(sql.callAt(call)))) {
-            int first = call + (sql.at(call + 2).is("distinct") || sql.at(call + 2).is("all") ? 3 : 2);
+            int first =
+                    call + (sql.at(call + 2).is("distinct") || sql.at(call + 2).is("all") ? 3 : 2);
             int end = sql.next(first, "order");
-            edits.add(new Fragment.Edit(first, end - 1, Sql.commas(
-                    sql.items(first, end), value -> Sql.identifier(CHECK_VALUE) + "(" + value.text() + ")")));
+            edits.add(new Fragment.Edit(
+                    first,
+                    end - 1,
+                    Sql.commas(
+                            sql.items(first, end), value -> Sql.identifier(CHECK_VALUE) + "(" + value.text() + ")")));
         }
         return sql.text(edits);
     }

@@ -15,8 +15,8 @@ import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
 import reckon.sql.Types;
-import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import tools.jackson.databind.JsonNode;
 
 /**

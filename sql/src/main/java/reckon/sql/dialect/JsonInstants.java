@@ -1,10 +1,10 @@
 package reckon.sql.dialect;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import reckon.sql.Nodes;
 import reckon.sql.Session;
 import reckon.sql.Types;
@@ -23,11 +23,21 @@ import tools.jackson.databind.JsonNode;
 record JsonInstants(Session session) implements Mend {
     private static final String CALL = "\"in utc\"(";
 
-    static final String MACRO = "CREATE MACRO " + CALL + "x) AS system.main.replace_type(x, NULL::TIMESTAMPTZ, NULL::BLOB)";
+    static final String MACRO =
+            "CREATE MACRO " + CALL + "x) AS system.main.replace_type(x, NULL::TIMESTAMPTZ, NULL::BLOB)";
 
     private static final String INSTANT = "TIMESTAMP WITH TIME ZONE";
-    private static final Set<String> WRITERS = Set.of("to_json", "json_quote", "row_to_json", "array_to_json", "json_array",
-            "json_object", "json_group_array", "json_group_object", "json_group_structure", "json");
+    private static final Set<String> WRITERS = Set.of(
+            "to_json",
+            "json_quote",
+            "row_to_json",
+            "array_to_json",
+            "json_array",
+            "json_object",
+            "json_group_array",
+            "json_group_object",
+            "json_group_structure",
+            "json");
 
     @Override
     public boolean isFaulty(JsonNode node) {
@@ -38,7 +48,9 @@ record JsonInstants(Session session) implements Mend {
         if (isCast && keysIn(Nodes.child(node, 0), INSTANT) > 0 && keysIn(node, "BLOB") > 0) {
             return true;
         }
-        long given = Nodes.list(node, "children").stream().mapToLong(JsonInstants::instantsIn).sum();
+        long given = Nodes.list(node, "children").stream()
+                .mapToLong(JsonInstants::instantsIn)
+                .sum();
         return given > 0 && (!isCast || (given > instantsIn(node) && jsonsIn(node) > jsonsIn(Nodes.child(node, 0))));
     }
 
@@ -49,12 +61,16 @@ record JsonInstants(Session session) implements Mend {
     /** Both releases write the keys of a map in the run's zone, so those must stay as they are. */
     private static long keysIn(JsonNode value, String type) {
         List<String> ids = Types.idsIn(value);
-        return IntStream.range(2, ids.size()).filter(i -> ids.get(i - 2).equals("MAP") && ids.get(i).equals(type)).count();
+        return IntStream.range(2, ids.size())
+                .filter(i -> ids.get(i - 2).equals("MAP") && ids.get(i).equals(type))
+                .count();
     }
 
     /** One that is all JSON counts for more than one that only holds some. */
     private static long jsonsIn(JsonNode value) {
-        long count = Nodes.all(Types.declared(value)).stream().filter(part -> Nodes.text(part, "alias").equals("JSON")).count();
+        long count = Nodes.all(Types.declared(value)).stream()
+                .filter(part -> Nodes.text(part, "alias").equals("JSON"))
+                .count();
         return count == Types.idsIn(value).size() ? Long.MAX_VALUE : count;
     }
 
@@ -65,9 +81,13 @@ record JsonInstants(Session session) implements Mend {
 
     @Override
     public boolean hidesIn(Mends.Query query) {
-        return query.texts().stream().flatMap(sql -> sql.tokens().stream()).anyMatch(token -> WRITERS.contains(token.name()))
+        return query.texts().stream()
+                        .flatMap(sql -> sql.tokens().stream())
+                        .anyMatch(token -> WRITERS.contains(token.name()))
                 && hasOtherZone()
-                && query.planWith(rewritten(query)).filter(plan -> !isAmong(Nodes.all(plan))).isPresent();
+                && query.planWith(rewritten(query))
+                        .filter(plan -> !isAmong(Nodes.all(plan)))
+                        .isPresent();
     }
 
     private boolean hasOtherZone() {
@@ -119,6 +139,6 @@ record JsonInstants(Session session) implements Mend {
     @Override
     public String refusal() {
         return "DuckDB would write this TIMESTAMPTZ into JSON in the run's zone, and not in UTC;"
- + " convert it with to_json, or cast it to VARCHAR if it is a map's key";
+                + " convert it with to_json, or cast it to VARCHAR if it is a map's key";
     }
 }

@@ -1,6 +1,5 @@
 package reckon.sql.dialect;
 
-import reckon.sql.script.GeneratedNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import reckon.sql.Session;
 import reckon.sql.cast.WrittenCasts;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.GeneratedNames;
 import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Token;
 import tools.jackson.databind.JsonNode;
@@ -64,7 +64,7 @@ public final class Mends {
                 new MixedFormats(session),
                 new OrderedOffsets(),
                 new FiniteVariances(),
- new JsonInstants(session),
+                new JsonInstants(session),
                 new ReleasedArguments());
     }
 
@@ -90,7 +90,8 @@ public final class Mends {
                 try {
                     called.forEach(macro -> rewrite(macro, mend));
                     statement = withAliases(statement, writtenPlan);
-                    statement = statement.with(writtenPlan, mend.rewritten(new Query(statement, query.texts(), planner)));
+                    statement =
+                            statement.with(writtenPlan, mend.rewritten(new Query(statement, query.texts(), planner)));
                     nodes = Nodes.all(planner.apply(statement));
                 } catch (Refusal _) {
                     throw new Refusal(mend.refusal());
@@ -102,7 +103,8 @@ public final class Mends {
             }
         }
         boolean mayBeRenamed = !called.isEmpty() || ReleasedCalls.anyIn(statement.body());
-        return HidingMacros.withWrittenNames(mayBeRenamed ? withAliases(statement, writtenPlan) : statement, writtenPlan);
+        return HidingMacros.withWrittenNames(
+                mayBeRenamed ? withAliases(statement, writtenPlan) : statement, writtenPlan);
     }
 
     private Definition withAliases(Definition statement, JsonNode plan) {

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import reckon.sql.Sql;
-import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Token;
 import tools.jackson.databind.JsonNode;
 

@@ -1,7 +1,5 @@
 package reckon.sql.dialect;
 
-import reckon.sql.script.HidingMacros;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
@@ -25,6 +24,7 @@ import reckon.sql.bind.Restrictions;
 import reckon.sql.cast.WrittenCasts;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
+import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Token;
 import tools.jackson.databind.JsonNode;
 

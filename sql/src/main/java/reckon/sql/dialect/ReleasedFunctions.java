@@ -33,7 +33,7 @@ public final class ReleasedFunctions {
             ReleasedArguments.MACROS,
             List.of(
                     FiniteVariances.MACRO,
- JsonInstants.MACRO,
+                    JsonInstants.MACRO,
                     "CREATE MACRO fmod" + FMOD,
                     "CREATE MACRO round_even" + ROUND_EVEN,
                     "CREATE MACRO roundbankers" + ROUND_EVEN,

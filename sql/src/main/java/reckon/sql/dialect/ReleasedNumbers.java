@@ -33,7 +33,9 @@ public final class ReleasedNumbers {
                     (x, _) -> Math.sqrt(unless(x < 0, "cannot take square root of a negative number", x))),
             new NumberOverload(FiniteVariances.CHECK, List.of(DOUBLE), (x, _) -> finite(x)),
             new NumberOverload(
-                    FiniteVariances.CHECK_VALUE, List.of(DOUBLE), (x, _) -> finite(Math.abs(x) < 1e140 ? x : Double.NaN)),
+                    FiniteVariances.CHECK_VALUE,
+                    List.of(DOUBLE),
+                    (x, _) -> finite(Math.abs(x) < 1e140 ? x : Double.NaN)),
             new NumberOverload("ln", List.of(DOUBLE), (x, _) -> Libm.LOG.of(positive(x))),
             new NumberOverload("log", List.of(DOUBLE), (x, _) -> Libm.LOG10.of(positive(x))),
             new NumberOverload("log", List.of(DOUBLE, DOUBLE), ReleasedNumbers::logarithm),

@@ -1,7 +1,5 @@
 package reckon.sql.reference;
 
-import reckon.sql.script.Fragment;
-import reckon.sql.script.GeneratedNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,6 +28,8 @@ import reckon.sql.index.IndexStatement;
 import reckon.sql.lower.AsOfJoin;
 import reckon.sql.script.Definition;
 import reckon.sql.script.FileReads;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.GeneratedNames;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,7 +1,7 @@
 package reckon.sql.script;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import reckon.sql.Nodes;
@@ -46,26 +46,37 @@ public final class GeneratedNames {
     }
 
     private boolean givesNames(int keyword) {
-        return Stream.of("union", "except", "intersect", "all", "distinct", "as", ".").noneMatch(sql.at(keyword - 1)::is);
+        return Stream.of("union", "except", "intersect", "all", "distinct", "as", ".")
+                .noneMatch(sql.at(keyword - 1)::is);
     }
 
     private void inSelect(int select) {
-        int first = select + (sql.at(select + 1).is("distinct") || sql.at(select + 1).is("all") ? 2 : 1);
+        int first = select
+                + (sql.at(select + 1).is("distinct") || sql.at(select + 1).is("all") ? 2 : 1);
         first = sql.at(first).is("on") ? sql.closing(first + 1) + 1 : first;
         int end = sql.next(first, AFTER_COLUMNS);
-        while (end > first && (sql.at(end - 1).is("distinct") || (sql.at(end - 1).is("within") && sql.at(end + 1).is("(")))) {
+        while (end > first
+                && (sql.at(end - 1).is("distinct")
+                        || (sql.at(end - 1).is("within") && sql.at(end + 1).is("(")))) {
             end = sql.next(end + 1, AFTER_COLUMNS);
         }
         int window = sql.next(end, "window", "select");
-        addAliases(first, end, sql.at(window).is("window") ? sql.slice(window, sql.next(window + 1, AFTER_COLUMNS)).text() : "");
+        addAliases(
+                first,
+                end,
+                sql.at(window).is("window")
+                        ? sql.slice(window, sql.next(window + 1, AFTER_COLUMNS)).text()
+                        : "");
     }
 
     /** Its aggregates show in its names only if there are several. */
     private void inPivot(int pivot) {
-        boolean isStandard = sql.at(pivot + 1).is("(") && sql.at(sql.next(pivot + 2, "for")).is("for");
+        boolean isStandard =
+                sql.at(pivot + 1).is("(") && sql.at(sql.next(pivot + 2, "for")).is("for");
         int before = isStandard ? pivot + 1 : sql.next(sql.next(pivot + 1, "on"), "using");
         int end = isStandard ? sql.next(before + 1, "for") : sql.next(before + 1, AFTER_COLUMNS);
-        if ((isStandard || sql.at(before).is("using")) && sql.items(before + 1, end).size() > 1) {
+        if ((isStandard || sql.at(before).is("using"))
+                && sql.items(before + 1, end).size() > 1) {
             addAliases(before + 1, end, "");
         }
     }
@@ -87,14 +98,17 @@ public final class GeneratedNames {
 
     private void addAlias(String query, int first, int last) {
         JsonNode formula = session.syntaxTree(query, 0).at("/statements/0/node/select_list/0");
-        if (!Nodes.text(formula, "alias").isEmpty() || Nodes.text(formula, "class").equals("COLUMN_REF")) {
+        if (!Nodes.text(formula, "alias").isEmpty()
+                || Nodes.text(formula, "class").equals("COLUMN_REF")) {
             return;
         }
-        if (Nodes.all(formula).stream().anyMatch(node -> Nodes.text(node, "class").matches("STAR|SUBQUERY|POSITIONAL_REFERENCE"))) {
+        if (Nodes.all(formula).stream()
+                .anyMatch(node -> Nodes.text(node, "class").matches("STAR|SUBQUERY|POSITIONAL_REFERENCE"))) {
             untouched.set(first, last);
             return;
         }
-        String spelt = session.evaluate("system.main.json_deserialize_sql(system.main.json_serialize_sql(" + Sql.literal(query) + "))");
+        String spelt = session.evaluate(
+                "system.main.json_deserialize_sql(system.main.json_serialize_sql(" + Sql.literal(query) + "))");
         String name = HidingMacros.asWritten(String.valueOf(spelt).substring(SELECT.length()));
         edits.add(new Fragment.Edit(last, last, sql.slice(last, last + 1).text() + " AS " + Sql.identifier(name)));
     }

@@ -136,9 +136,13 @@ public final class HidingMacros {
             default -> new String[] {};
         };
         int keyword = sql.next(call + 2, keywords);
-        if (sql.items(call + 1).size() == 1 && keyword < sql.closing(call + 1) && !sql.at(keyword - 1).is("distinct")) {
-            throw new Refusal(sql.at(call).line(), "the macro " + sql.callAt(call) + " hides the function that takes "
-                    + sql.at(keyword).text() + "; call it with commas, or give the macro another name");
+        if (sql.items(call + 1).size() == 1
+                && keyword < sql.closing(call + 1)
+                && !sql.at(keyword - 1).is("distinct")) {
+            throw new Refusal(
+                    sql.at(call).line(),
+                    "the macro " + sql.callAt(call) + " hides the function that takes "
+                            + sql.at(keyword).text() + "; call it with commas, or give the macro another name");
         }
     }
 
