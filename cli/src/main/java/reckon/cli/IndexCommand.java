@@ -106,6 +106,9 @@ final class IndexCommand {
                                 name, reply.path("forgotten"))
                         .findFirst()
                         .orElse("No run is older."));
+        if (reply.has("warning")) {
+            System.err.println(reply.path("warning").asString());
+        }
         return Main.DONE;
     }
 

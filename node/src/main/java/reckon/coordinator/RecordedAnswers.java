@@ -31,6 +31,13 @@ public record RecordedAnswers(Majority majority) {
         return List.of(ApiJson.MAPPER.readValue(json, String[].class));
     }
 
+    /** Whether an earlier try of this request got as far as {@link #chosenOnce}. */
+    public boolean hasChosen(String purpose, Request request) {
+        return ticketOf(purpose, request)
+                .flatMap(ticket -> majority.readFresh(view -> view.remembered(ticket)))
+                .isPresent();
+    }
+
     private Optional<String> first(String purpose, Request request, Supplier<Optional<String>> work) {
         String ticket = ticketOf(purpose, request).orElse(null);
         if (ticket == null) {

@@ -99,7 +99,7 @@ record StatusApi(
                                         .toString(),
                                 refusal.error()))
                         .toList(),
-                recorded.shown(read.series(), read.runs()),
+                leader.publisher().asFarAsRecorded(recorded.shown(read.series(), read.runs())),
                 leader.catalog().lastKnown(),
                 warehouse(leader.publisher()
                         .problem()

@@ -1,5 +1,7 @@
 package reckon.acceptance.faults;
 
+import reckon.testing.Tool;
+import org.apache.commons.io.function.Uncheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 class RepeatedRequestsTest {
     private static final String ENDLESS =
             "CREATE TABLE t AS SELECT max(hash(range)) AS n FROM range(1000000000000000);";
+    private static final String ENDLESS_BILLS = "CREATE TABLE bills AS SELECT max(hash(range))::VARCHAR AS item FROM range(1000000000000000); CREATE UNIQUE INDEX billed_items ON bills (item);";
     private static final String FORGET = "/v1/indexes/billed_items/forget";
     private static final String DROP = "/v1/namespaces/billing/drop";
     private static final String CANCEL = "/v1/runs/endless/cancel";
@@ -77,6 +80,52 @@ class RepeatedRequestsTest {
             assertThat(cluster.client().post(CANCEL, Map.of()).path("error").asString())
                     .isEqualTo("Cancelled");
             assertThat(folder.resolve("warehouse/.reckon/failed-" + id)).exists();
+        }
+    }
+
+    @Test
+    void aChangeThatHasActedOrStillMayIsNeverToldAsFailed() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
+            cluster.bill("monday", "INV");
+            cluster.submit("tuesday", ENDLESS_BILLS, Map.of());
+            Map<String, Boolean> all = Map.of("all", true);
+            assertThat(cluster.tryOnce(FORGET + "?ticket=one", all).toString()).contains("is using");
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+            List<String> others = List.of("one", "two", "three");
+            others.forEach(key -> cluster.submit(key, ENDLESS, Map.of()));
+            Path staging = folder.resolve("warehouse.staging");
+            cluster.refuseWrites(staging);
+
+            // For all that a leader knows, the first try's entry is under way.
+            assertThat(cluster.tryOnce(FORGET + "?ticket=one", all).toString()).contains("may take effect");
+            assertThatThrownBy(() -> cluster.client(Duration.ofSeconds(5)).post("/v1/series/INV/advance", Map.of("last", 50)))
+                    .isInstanceOf(NoMajorityException.class);
+            others.forEach(key -> cluster.tryOnce("/v1/runs/" + key + "/cancel", Map.of()));
+            // A wait for each of the three records would take longer.
+            JsonNode status = Uncheck.get(() -> cluster.client().endpoints().getFirst().call("/v1/status", null, Duration.ofSeconds(14))).body();
+            assertThat(status.path("series").path("INV").asLong()).isEqualTo(2);
+
+            Files.delete(staging);
+            cluster.client().post("/v1/series/INV/advance", Map.of("last", 50));
+            assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(50);
+        }
+    }
+
+    @Test
+    void aForgettingStandsThoughItsFilesCannotBeDeleted() throws IOException {
+        Tool.MOUNTS.require();
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost first = Outpost.on(folder.resolve("first"), warehouse)) {
+            first.bill("monday", "INV");
+        }
+        Path claims = LiveFiles.under(warehouse.resolve(".reckon/claims")).filter(file -> file.endsWith("_files")).findFirst().orElseThrow().getParent();
+        // A mount point cannot be removed.
+        try (Outpost cluster = new Outpost(folder.resolve("second"), warehouse, Outpost.withMount(claims, claims), Map.of())) {
+            cluster.client().post("/v1/coordinators/catch-up", Map.of());
+
+            assertThat(cluster.call("index", "forget", "billed_items", "--all").expect(0).err())
+                    .contains("no longer count");
         }
     }
 
@@ -151,7 +200,7 @@ class RepeatedRequestsTest {
             JsonNode forgotten = cluster.post(FORGET, "first", monday);
             cluster.submit(
                     "tuesday",
-                    "CREATE TABLE bills AS SELECT max(hash(range))::VARCHAR AS item FROM range(1000000000000000); CREATE UNIQUE INDEX billed_items ON bills (item);",
+ENDLESS_BILLS,
                     Map.of());
             cluster.awaitRun("tuesday", "state", "running");
             // The ledger has no answer for this ticket, as for one whose leader died while it deleted the files.

@@ -61,7 +61,7 @@ public record CatalogApi(Address address, RecordedAnswers answers, Supplier<Lead
         String pattern = Optional.ofNullable(request.bodyAs(Creation.class).pattern())
                 .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `pattern`"));
         host().namespaces().create(request.argument(), pattern);
-        leadership.get().publisher().outdateCopies();
+        leadership.get().publisher().writeEmptyEntry();
         return host().refresh().stream()
                 .filter(namespace -> namespace.name().equals(request.argument()))
                 .findFirst()

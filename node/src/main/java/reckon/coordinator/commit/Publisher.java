@@ -1,5 +1,7 @@
 package reckon.coordinator.commit;
 
+import reckon.plan.ReckonException;
+import java.util.TreeMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +41,15 @@ import reckon.warehouse.Logbook;
  * methods that say so block.
  */
 public final class Publisher implements AutoCloseable {
+    private static final String MAY_LAND = "the change may take effect, but the warehouse has not confirmed it";
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
     private static final Duration LONGEST_READ = Duration.ofDays(1);
     private static final Duration LONGEST_ENTRY = Duration.ofSeconds(5);
     /** Within the patience of `status`, which must name a store that is down at each new leader. */
     private static final Duration LONGEST_FIRST_LOOK = Duration.ofMillis(1500);
+
+    /** Likewise, for a warehouse that does not take the record of a failure. */
+    private static final Duration LONGEST_FAILURE = Duration.ofMillis(1500);
 
     /** A process that has just started is slow, and the likeliest to have an old disk. */
     private static final Duration LONGEST_COLD_LOOK = Duration.ofSeconds(5);
@@ -151,22 +157,29 @@ public final class Publisher implements AutoCloseable {
         if (!isUnconfirmed(run)) {
             return false;
         }
-        long waitedNanos = System.nanoTime() - askedAtNanos.computeIfAbsent(run.id(), _ -> System.nanoTime());
-        var _ = changes.await(LONGEST_ENTRY.minusNanos(waitedNanos), () -> !isUnconfirmed(run) || isClosed());
-        return isUnconfirmed(run)
-                && majority.readFresh(LedgerView::unconfirmedFailures).contains(run.id());
+        // All share one wait, or a status with several would outlast its client's patience.
+        long waitedNanos = majority.read(LedgerView::unconfirmedFailures).stream()
+                .mapToLong(this::nanosSinceAskedFor)
+                .min()
+                .orElse(0);
+        var _ = changes.await(LONGEST_FAILURE.minusNanos(waitedNanos), () -> !isUnconfirmed(run) || isClosed());
+        return isUnconfirmed(run) && majority.readFresh(view -> isUnconfirmed(run, view));
+    }
+
+    private long nanosSinceAskedFor(String name) {
+        return System.nanoTime() - askedAtNanos.computeIfAbsent(name, _ -> System.nanoTime());
+    }
+
+    private boolean isUnconfirmed(Run run) {
+        return run.state() == Run.State.FAILED && majority.read(view -> isUnconfirmed(run, view));
     }
 
     /** A later failure tells that its key's earlier run has failed too. */
-    private boolean isUnconfirmed(Run run) {
-        return run.state() == Run.State.FAILED
-                && majority.read(view -> view.unconfirmedFailures().stream()
-                        .flatMap(id -> view.runEver(id).stream())
-                        .anyMatch(owed -> owed.id().equals(run.id())
-                                || (owed.key().equals(run.key())
-                                        && view.run(run.key())
-                                                .filter(latest -> latest.id().equals(run.id()))
-                                                .isPresent())));
+    private static boolean isUnconfirmed(Run failed, LedgerView view) {
+        boolean isLatest = view.runById(failed.id()).isPresent();
+        return view.unconfirmedFailures().stream()
+                .flatMap(id -> view.runEver(id).stream())
+                .anyMatch(owed -> owed.id().equals(failed.id()) || (isLatest && owed.key().equals(failed.key())));
     }
 
     /** Likewise. */
@@ -220,12 +233,12 @@ public final class Publisher implements AutoCloseable {
                     .toList();
         };
         lacking.get().stream()
-                .mapToLong(name -> System.nanoTime() - askedAtNanos.computeIfAbsent(name, _ -> System.nanoTime()))
+                .mapToLong(this::nanosSinceAskedFor)
                 .min()
                 .ifPresent(waitedNanos -> {
                     var _ = changes.await(
                             LONGEST_ENTRY.minusNanos(waitedNanos),
-                            () -> lacking.get().isEmpty() || isClosed());
+                            () -> lacking.get().isEmpty() || isClosed() || problem().isPresent());
                 });
         if (isClosed() && !lacking.get().isEmpty()) {
             throw majority.notLeader();
@@ -237,7 +250,16 @@ public final class Publisher implements AutoCloseable {
     public SortedMap<String, Long> shownSeries() {
         record Read(List<Run> runs, SortedMap<String, Long> series) {}
         Read read = majority.read(view -> new Read(view.runs(), view.series()));
-        return awaitNumbers(read.runs(), read.series().keySet()).shown(read.series(), read.runs());
+        return asFarAsRecorded(awaitNumbers(read.runs(), read.series().keySet()).shown(read.series(), read.runs()));
+    }
+
+    /** Without an operator's moves that the logbook is known to lack. */
+    public SortedMap<String, Long> asFarAsRecorded(SortedMap<String, Long> series) {
+        SortedMap<String, Long> recorded = new TreeMap<>(series);
+        if (status().standing() instanceof Standing.InStep(Logbook.Entry last)) {
+            recorded.replaceAll((name, end) -> Math.min(end, last.series().getOrDefault(name, end)));
+        }
+        return recorded;
     }
 
     /** Has a write tried. */
@@ -247,7 +269,7 @@ public final class Publisher implements AutoCloseable {
 
     /** Blocks until the warehouse has every series that the ledger was told to start. */
     public void recordNewSeries() {
-        perform(Errands::recordNewSeries);
+        record("a series has been set, which is final only once the warehouse has recorded it", Errands::recordNewSeries);
     }
 
     /** Blocks. */
@@ -258,13 +280,22 @@ public final class Publisher implements AutoCloseable {
     /** Blocks until the logbook and the ledger have these amendments to the indexes. */
     public void amend(List<Amendment> amendments) {
         if (!amendments.isEmpty()) {
-            perform(errands -> errands.amend(amendments));
+            record(MAY_LAND, errands -> errands.amend(amendments));
         }
     }
 
-    /** For a change that only the warehouse keeps. Blocks until a copy that lacks it would be known as an older one. */
-    public void outdateCopies() {
-        perform(errands -> errands.amend(List.of()));
+    /** Blocks. Afterwards no write of an earlier entry can land, and every earlier copy of the warehouse is known as one. */
+    public void writeEmptyEntry() {
+        record(MAY_LAND, errands -> errands.amend(List.of()));
+    }
+
+    /** A write that has failed can still land. So its command has not failed, and its client asks again. */
+    private void record(String outcome, Function<Errands, Later<Later.Done>> write) {
+        try {
+            perform(write);
+        } catch (ReckonException e) {
+            throw new NotLeaderException(outcome + ": " + e.getMessage(), null);
+        }
     }
 
     /** Blocks for as long as a read of the warehouse takes, but not past the end of this term. */

@@ -37,7 +37,7 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     /** @param claims declared, adopted, skipped, forgotten, released if the run is replaced, or excused if it only looks like the index's runs */
     private record Holder(String key, String claims, long keys, Amendment.@Nullable Duplicates duplicates) {}
 
-    private record Forgotten(String index, List<String> forgotten) {}
+    private record Forgotten(String index, List<String> forgotten, @Nullable String warning) {}
 
     public List<Route> routes() {
         return List.of(
@@ -87,9 +87,13 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     /** The files go last, and with them any that an interrupted call, or a second adoption, has left for these runs. */
     private Forgotten forget(String name, Request request) {
         IndexRequests.Forget wish = request.bodyAs(IndexRequests.Forget.class);
+        RecordedAnswers answers = new RecordedAnswers(services.majority());
+        if (answers.hasChosen("forget", request)) {
+            // The first try's entry must not land after this one has been refused.
+            leadership.get().publisher().writeEmptyEntry();
+        }
         PublishedRuns published = published();
-        List<String> keys = new RecordedAnswers(services.majority())
-                .chosenOnce("forget", request, () -> chosenBy(wish, name, published));
+        List<String> keys = answers.chosenOnce("forget", request, () -> chosenBy(wish, name, published));
         // A repeat whose first try got this far must not be refused for a run that has started since.
         if (published.indexes().entriesOf(name).stream()
                 .anyMatch(entry -> entry.origin() != Indexes.Origin.FORGOTTEN
@@ -97,8 +101,12 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
             requireUnused(name);
             leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
         }
-        published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
-        return new Forgotten(name, keys);
+        try {
+            published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
+            return new Forgotten(name, keys, null);
+        } catch (ReckonException e) {
+            return new Forgotten(name, keys, "The claims no longer count, but their files stay until this command can delete them. " + e.getMessage());
+        }
     }
 
     private static List<String> chosenBy(IndexRequests.Forget wish, String name, PublishedRuns published) {
