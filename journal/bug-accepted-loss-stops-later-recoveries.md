@@ -10,4 +10,9 @@
 **Fix.** A run lies beyond the logbook only if it was committed after the last entered one, which also mends warehouses that are in this state already. A recovery
 enters such runs. Entering every run without an entry would have moved one from the middle of the history to its end.
 
-**Test.** `CustodyOnEachStoreTest.aNightsEntriesThatWereGivenUp...`.
+The same tester found the converse. A logbook that ended before an earlier recovery passed, since only runs of its last writer counted. Runs are now compared by their turns, which
+go on from ledger to ledger.
+
+**Wrong guess.** The first test billed runs without a recorded profile, which the rule exempts, so it would have passed without the fix.
+
+**Test.** `RestoresTest.aLostEndThatASurvivingLedger...` and `.soDoesOneThatEndsBefore...`.

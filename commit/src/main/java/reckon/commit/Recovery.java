@@ -209,16 +209,18 @@ public final class Recovery {
      * Gives the last entry.
      */
     private Later<Logbook.Entry> enterLost(Logbook.Entry takeover, Logbook.Reading before, Contents contents) {
+        List<Receipt> beyond = Survey.runsBeyond(before, contents);
         Set<String> ids = new HashSet<>(runIds(Lists.join(before.receipts(), contents.receipts())));
-        ids.removeAll(runIds(Survey.runsBeyond(before, contents, takeover.ledgerId())));
-        List<Run> lost = Lists.filter(
-                term.read(LedgerView::runs),
-                run -> run.state() == Run.State.PUBLISHED
-                        && run.retention() == Retention.KEPT
-                        && !ids.contains(run.id()));
+        ids.removeAll(runIds(beyond));
+        List<Receipt> lost = term.read(view -> Lists.join(
+                view.runs().stream()
+                        .filter(run -> run.hasTables() && !ids.contains(run.id()))
+                        .map(run -> receiptOf(run, view))
+                        .toList(),
+                Lists.filter(view.unknownOf(beyond), run -> !Survey.isTakenByAnother(run, view))));
         List<Logbook.Entry> entries = new ArrayList<>(List.of(takeover));
         return Later.each(lost, run -> {
-                    var entered = new Publication(term.read(view -> receiptOf(run, view)), LOST_FILES);
+                    var entered = new Publication(run, LOST_FILES);
                     return write(new Request.Append(
                                     entries.getLast(), entries.getLast().series(), entered))
                             .run(entries::add);

@@ -1,5 +1,6 @@
 package reckon.commit;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -135,25 +136,20 @@ public record Survey(
                                 .anyMatch(entry -> !entry.ledgerId().equals(view.ledgerId())));
     }
 
-    /** One of the logbook's last writer that the ledger does not know. */
+    /** One that the ledger does not know. */
     Optional<Receipt> runBeyondTheLogbook(LedgerView view) {
-        return Stream.ofNullable(logbook.last())
-                .flatMap(last -> view.unknownOf(runsBeyond(logbook, contents, last.ledgerId())).stream())
-                .findFirst();
+        return view.unknownOf(runsBeyond(logbook, contents)).stream().findFirst();
     }
 
-    /** A run gets its entry before its manifest, so one that a ledger committed after its last entered run shows that the end is lost. */
-    static List<Receipt> runsBeyond(Logbook.Reading logbook, Contents contents, String ledgerId) {
-        Set<String> entered = Set.copyOf(Lists.map(logbook.receipts(), Receipt::runId));
-        long lastIndex = logbook.receipts().stream()
-                .filter(run -> run.ledgerId().equals(ledgerId))
-                .mapToLong(Receipt::logIndex)
-                .max()
-                .orElse(-1);
+    /** A run gets its entry before its manifest, so one that was committed after all entered ones shows that the end is lost. */
+    static List<Receipt> runsBeyond(Logbook.Reading logbook, Contents contents) {
+        Comparator<Receipt> inTurns = Comparator.<Receipt>comparingLong(run -> run.profile().use().turn())
+                .thenComparingLong(Receipt::admittedAtMillis);
+        Optional<Receipt> last = logbook.receipts().stream().max(inTurns);
         return contents.receipts().stream()
-                .filter(run -> run.ledgerId().equals(ledgerId) && run.logIndex() > lastIndex)
-                .filter(run ->
-                        run.profile().recorded() && run.retention() == Retention.KEPT && !entered.contains(run.runId()))
+                .filter(run -> run.profile().recorded() && run.retention() == Retention.KEPT)
+                .filter(run -> last.isEmpty() || inTurns.compare(run, last.get()) > 0)
+                .sorted(inTurns)
                 .toList();
     }
 

@@ -181,26 +181,6 @@ class CustodyOnEachStoreTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void aNightsEntriesThatWereGivenUpOnceStopNoLaterRecovery(int firstLost) throws Exception {
-        Shelf shelf = shelf(false);
-        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf)) {
-            keeper.bill("monday");
-            keeper.bill("tuesday");
-            Records records = shelf.open().records();
-            records.names("log-").stream().sorted().skip(firstLost).limit(2).forEach(records::delete);
-            keeper.recover(true);
-        }
-        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
-            rebuilt.recover(false);
-            assertThat(rebuilt.majority.read(LedgerView::runs))
-                    .extracting(Run::key)
-                    .containsExactly("monday", "tuesday");
-            assertThat(rebuilt.bill("wednesday")).isEqualTo(5);
-        }
-    }
-
     @Test
     void noRunIsMissingFromAnUnmountedWarehouseUntilItIsGivenUp() throws Exception {
         Shelf shelf = shelf(false);

@@ -85,6 +85,38 @@ class RestoresTest {
     }
 
     @Test
+    void soDoesOneThatEndsBeforeAnEarlierRecovery() throws Exception {
+        Records records = folder().open().records();
+        try (Keeper first = Keeper.founding(root.resolve("first"), folder())) {
+            publish(first, commit(first, folder(), "monday", 2_000));
+        }
+        List<String> backup = records.names("log-");
+        try (Keeper second = Keeper.founding(root.resolve("second"), folder())) {
+            second.recover(false);
+            publish(second, commit(second, folder(), "tuesday", 1_000));
+        }
+        records.names("log-").stream().filter(name -> !backup.contains(name)).forEach(records::delete);
+
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), folder())) {
+            assertThatThrownBy(() -> rebuilt.recover(false)).hasMessageContainingAll("'tuesday'", "--accept-loss");
+        }
+    }
+
+    @Test
+    void aLostEndThatASurvivingLedgerHasGivenUpStopsNoLaterRecovery() throws Exception {
+        Records records = folder().open().records();
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), folder())) {
+            publish(keeper, commit(keeper, folder(), "monday", 1_000));
+            publish(keeper, commit(keeper, folder(), "tuesday", 2_000));
+            records.delete(Collections.max(records.names("log-")));
+            keeper.recover(true);
+        }
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), folder())) {
+            assertThat(rebuilt.recover(false)).isEqualTo(2);
+        }
+    }
+
+    @Test
     void aNewLedgerThatHasSeenAnothersWarehouseFoundsNoneWhenThatIsAway() throws Exception {
         try (Keeper lost = Keeper.founding(root.resolve("lost"), folder())) {
             lost.bill("monday");
