@@ -81,7 +81,8 @@ class FormerLogTest {
                 "0.11.0",
                 "format-6",
                 "0.12.0",
-                "format-7"
+                "format-7",
+                "0.13.0"
             })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
@@ -217,6 +218,20 @@ class FormerLogTest {
                     .flatExtracting(Amendment.Batch::amendments)
                     .filteredOn(amendment -> amendment instanceof Amendment.Skipped skip && skip.scope() != null)
                     .hasSize(2);
+        }
+    }
+
+    @Test
+    void theSkipsOfRelease0130KeepTheirPatternAndPipeline() throws IOException {
+        List<LogEntryProto> entries = entriesOf("0.13.0");
+        for (Log log : List.of(fromSnapshot("0.13.0", entries), replay(entries))) {
+            assertThat(log.view().amendments())
+                    .flatExtracting(Amendment.Batch::amendments)
+                    .filteredOn(Amendment.Skipped.class::isInstance)
+                    .extracting(skip -> ((Amendment.Skipped) skip).scope())
+                    .containsExactlyElementsOf(Stream.of("early-skip*", null)
+                            .map(pattern -> new Amendment.Scope(pattern, List.of("invoices"), List.of("INV"), List.of(), List.of("ids")))
+                            .toList());
         }
     }
 

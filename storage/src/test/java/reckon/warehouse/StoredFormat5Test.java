@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -47,6 +48,21 @@ class StoredFormat5Test {
         assertThat(logbook.damage()).isEmpty();
         assertThat(logbook.entries()).flatExtracting(Logbook.Entry::holes).containsExactly(3L);
         assertThat(logbook.holesSince(null)).isEmpty();
+    }
+
+    @Test
+    void readsTheRunsAndSkipsOfRelease0130() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.13.0/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.contents().damaged()).isEmpty();
+        assertThat(warehouse.receipts()).hasSize(6);
+        Logbook.Reading logbook = new Logbook(warehouse).read(null);
+        assertThat(logbook.holesSince(null)).isEmpty();
+        assertThat(logbook.series()).isEqualTo(Map.of("EARLY", 41L, "INV", 12L, "LATE", 41L));
+        var scope = new Amendment.Scope("early-skip*", List.of("invoices"), List.of("INV"), List.of(), List.of("ids"));
+        assertThat(logbook.amendments())
+                .flatExtracting(Amendment.Batch::amendments)
+                .contains(new Amendment.Skipped("early-skipped", "ids", scope));
     }
 
     @Test
