@@ -38,7 +38,7 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | L5 | Fixed: WarehouseIdentityTest.numbersAreNotShownUntilTheLogbookHasThem, and for failures FormerLeadersLogTest |
 | L6 | Open as W4 if the copy is a whole earlier state (same test and proof). Fixed where its logbook has a hole: CustodyOnEachStoreTest |
 | L7 | No bug: an earlier release stops at the label (StoredLedgerTest; also seen with the real 0.12.0 on format 7) |
-| H1 | Open: LostStagingTest.aRunThatWaitsForAnOperator...; [limits-of-the-ledger](limits-of-the-ledger.md). A fix for unrelated runs exists and was not tried. |
+| H1 | Fixed: StuckRunTest, [passing-a-stuck-run](passing-a-stuck-run.md). Open behind a reader without a plan: LedgerLimitsTest |
 | H2 | Fixed for lists and structs: `LargeGroupsTest.rowsWithNullsAreNotComparedInPairs`. Open for a row inside the row: `NestedRowsTest`, [bug-row-in-subquery-hangs](bug-row-in-subquery-hangs.md) has the attempt. Large range joins were not tried. |
 | H3 | Not reproduced: six planned windows of 24 calls with destructors, over 0.5 to 2.8 million rows on 600 MiB, ended no worker (four were cancelled after 45 s). The guard is still an estimate; LargeGroupsTest covers it |
 | H4 | Open: NodeLimitsTest, [bug-cube-fills-the-leader](bug-cube-fills-the-leader.md). Macros and CUBE are fixed (LongChainsTest); five other forms still grow, and binding in a process was not built |

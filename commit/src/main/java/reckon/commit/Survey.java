@@ -143,7 +143,8 @@ public record Survey(
 
     /** A run gets its entry before its manifest, so one that was committed after all entered ones shows that the end is lost. */
     static List<Receipt> runsBeyond(Logbook.Reading logbook, Contents contents) {
-        Comparator<Receipt> inTurns = Comparator.<Receipt>comparingLong(run -> run.profile().use().turn())
+        Comparator<Receipt> inTurns = Comparator.<Receipt>comparingLong(
+                        run -> run.profile().use().turn())
                 .thenComparingLong(Receipt::admittedAtMillis);
         Optional<Receipt> last = logbook.receipts().stream().max(inTurns);
         return contents.receipts().stream()

@@ -230,7 +230,8 @@ class FormerLogTest {
                     .filteredOn(Amendment.Skipped.class::isInstance)
                     .extracting(skip -> ((Amendment.Skipped) skip).scope())
                     .containsExactlyElementsOf(Stream.of("early-skip*", null)
-                            .map(pattern -> new Amendment.Scope(pattern, List.of("invoices"), List.of("INV"), List.of(), List.of("ids")))
+                            .map(pattern -> new Amendment.Scope(
+                                    pattern, List.of("invoices"), List.of("INV"), List.of(), List.of("ids")))
                             .toList());
         }
     }

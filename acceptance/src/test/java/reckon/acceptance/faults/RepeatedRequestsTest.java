@@ -1,7 +1,5 @@
 package reckon.acceptance.faults;
 
-import reckon.testing.Tool;
-import org.apache.commons.io.function.Uncheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,18 +12,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.client.NoMajorityException;
 import reckon.plan.ReckonException;
+import reckon.testing.Tool;
 import tools.jackson.databind.JsonNode;
 
 /** An answer stands at a coordinator that remembers nothing but its disk, or an old copy of that. */
 class RepeatedRequestsTest {
     private static final String ENDLESS =
             "CREATE TABLE t AS SELECT max(hash(range)) AS n FROM range(1000000000000000);";
-    private static final String ENDLESS_BILLS = "CREATE TABLE bills AS SELECT max(hash(range))::VARCHAR AS item FROM range(1000000000000000); CREATE UNIQUE INDEX billed_items ON bills (item);";
+    private static final String ENDLESS_BILLS =
+            "CREATE TABLE bills AS SELECT max(hash(range))::VARCHAR AS item FROM range(1000000000000000); CREATE UNIQUE INDEX billed_items ON bills (item);";
     private static final String FORGET = "/v1/indexes/billed_items/forget";
     private static final String DROP = "/v1/namespaces/billing/drop";
     private static final String CANCEL = "/v1/runs/endless/cancel";
@@ -99,11 +100,14 @@ class RepeatedRequestsTest {
 
             // For all that a leader knows, the first try's entry is under way.
             assertThat(cluster.tryOnce(FORGET + "?ticket=one", all).toString()).contains("may take effect");
-            assertThatThrownBy(() -> cluster.client(Duration.ofSeconds(5)).post("/v1/series/INV/advance", Map.of("last", 50)))
+            assertThatThrownBy(() ->
+                            cluster.client(Duration.ofSeconds(5)).post("/v1/series/INV/advance", Map.of("last", 50)))
                     .isInstanceOf(NoMajorityException.class);
             others.forEach(key -> cluster.tryOnce("/v1/runs/" + key + "/cancel", Map.of()));
             // A wait for each of the three records would take longer.
-            JsonNode status = Uncheck.get(() -> cluster.client().endpoints().getFirst().call("/v1/status", null, Duration.ofSeconds(14))).body();
+            JsonNode status = Uncheck.get(() ->
+                            cluster.client().endpoints().getFirst().call("/v1/status", null, Duration.ofSeconds(14)))
+                    .body();
             assertThat(status.path("series").path("INV").asLong()).isEqualTo(2);
 
             Files.delete(staging);
@@ -119,12 +123,19 @@ class RepeatedRequestsTest {
         try (Outpost first = Outpost.on(folder.resolve("first"), warehouse)) {
             first.bill("monday", "INV");
         }
-        Path claims = LiveFiles.under(warehouse.resolve(".reckon/claims")).filter(file -> file.endsWith("_files")).findFirst().orElseThrow().getParent();
+        Path claims = LiveFiles.under(warehouse.resolve(".reckon/claims"))
+                .filter(file -> file.endsWith("_files"))
+                .findFirst()
+                .orElseThrow()
+                .getParent();
         // A mount point cannot be removed.
-        try (Outpost cluster = new Outpost(folder.resolve("second"), warehouse, Outpost.withMount(claims, claims), Map.of())) {
+        try (Outpost cluster =
+                new Outpost(folder.resolve("second"), warehouse, Outpost.withMount(claims, claims), Map.of())) {
             cluster.client().post("/v1/coordinators/catch-up", Map.of());
 
-            assertThat(cluster.call("index", "forget", "billed_items", "--all").expect(0).err())
+            assertThat(cluster.call("index", "forget", "billed_items", "--all")
+                            .expect(0)
+                            .err())
                     .contains("no longer count");
         }
     }
@@ -198,10 +209,7 @@ class RepeatedRequestsTest {
             cluster.bill("monday", "INV");
             Map<String, List<String>> monday = Map.of("runs", List.of("monday"));
             JsonNode forgotten = cluster.post(FORGET, "first", monday);
-            cluster.submit(
-                    "tuesday",
-ENDLESS_BILLS,
-                    Map.of());
+            cluster.submit("tuesday", ENDLESS_BILLS, Map.of());
             cluster.awaitRun("tuesday", "state", "running");
             // The ledger has no answer for this ticket, as for one whose leader died while it deleted the files.
             assertThat(cluster.post(FORGET, "unanswered", monday)).isEqualTo(forgotten);

@@ -1,13 +1,12 @@
 package reckon.coordinator.commit;
 
-import reckon.plan.ReckonException;
-import java.util.TreeMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +31,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.ledger.Token;
 import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
 import reckon.warehouse.Logbook;
@@ -179,7 +179,8 @@ public final class Publisher implements AutoCloseable {
         boolean isLatest = view.runById(failed.id()).isPresent();
         return view.unconfirmedFailures().stream()
                 .flatMap(id -> view.runEver(id).stream())
-                .anyMatch(owed -> owed.id().equals(failed.id()) || (isLatest && owed.key().equals(failed.key())));
+                .anyMatch(owed ->
+                        owed.id().equals(failed.id()) || (isLatest && owed.key().equals(failed.key())));
     }
 
     /** Likewise. */
@@ -232,14 +233,11 @@ public final class Publisher implements AutoCloseable {
                             series.stream().filter(name -> !now.ends().containsKey(name)))
                     .toList();
         };
-        lacking.get().stream()
-                .mapToLong(this::nanosSinceAskedFor)
-                .min()
-                .ifPresent(waitedNanos -> {
-                    var _ = changes.await(
-                            LONGEST_ENTRY.minusNanos(waitedNanos),
-                            () -> lacking.get().isEmpty() || isClosed() || problem().isPresent());
-                });
+        lacking.get().stream().mapToLong(this::nanosSinceAskedFor).min().ifPresent(waitedNanos -> {
+            var _ = changes.await(
+                    LONGEST_ENTRY.minusNanos(waitedNanos),
+                    () -> lacking.get().isEmpty() || isClosed() || problem().isPresent());
+        });
         if (isClosed() && !lacking.get().isEmpty()) {
             throw majority.notLeader();
         }
@@ -269,7 +267,9 @@ public final class Publisher implements AutoCloseable {
 
     /** Blocks until the warehouse has every series that the ledger was told to start. */
     public void recordNewSeries() {
-        record("a series has been set, which is final only once the warehouse has recorded it", Errands::recordNewSeries);
+        record(
+                "a series has been set, which is final only once the warehouse has recorded it",
+                Errands::recordNewSeries);
     }
 
     /** Blocks. */

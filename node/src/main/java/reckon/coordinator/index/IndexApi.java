@@ -37,7 +37,8 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     /** @param claims declared, adopted, skipped, forgotten, released if the run is replaced, or excused if it only looks like the index's runs */
     private record Holder(String key, String claims, long keys, Amendment.@Nullable Duplicates duplicates) {}
 
-    private record Forgotten(String index, List<String> forgotten, @Nullable String warning) {}
+    private record Forgotten(
+            String index, List<String> forgotten, @Nullable String warning) {}
 
     public List<Route> routes() {
         return List.of(
@@ -102,10 +103,17 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
             leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
         }
         try {
-            published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
+            published
+                    .indexes()
+                    .foldersOf(name, keys)
+                    .forEach(services.warehouse().claims()::delete);
             return new Forgotten(name, keys, null);
         } catch (ReckonException e) {
-            return new Forgotten(name, keys, "The claims no longer count, but their files stay until this command can delete them. " + e.getMessage());
+            return new Forgotten(
+                    name,
+                    keys,
+                    "The claims no longer count, but their files stay until this command can delete them. "
+                            + e.getMessage());
         }
     }
 

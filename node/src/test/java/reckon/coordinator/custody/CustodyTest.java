@@ -241,7 +241,8 @@ class CustodyTest {
                             keeper.run("inherited").id(), keeper.run("timeless").id());
 
             keeper.majority.require(new Command.Refuse(new Refusal("timeless", 3, "Too late"), "ticket", false));
-            assertThat(keeper.publisher.withholdsFailureOf(keeper.run("timeless"))).isTrue();
+            assertThat(keeper.publisher.withholdsFailureOf(keeper.run("timeless")))
+                    .isTrue();
             assertThatThrownBy(() -> keeper.publisher.requireRecordOf(keeper.run("timeless")))
                     .hasMessageContaining("final only once");
             keeper.publisher.close();
