@@ -14,6 +14,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,6 +171,17 @@ class KnownInputIssuesTest {
                 () -> assertThat(unlisted).isNotNull());
         assertRefused(source, new ExpectedFile("a.csv", 7L), "has 5 bytes instead of 7");
         assertRefused(source, new ExpectedFile("a.csv", null, DigestUtils.md5Hex("id\n1\n2\n")), "has the checksum");
+    }
+
+    @Test
+    void aWriterIsWatchedThoughItsClockIsAnHourBehind() throws IOException {
+        Path file = Files.setLastModifiedTime(
+                write("a.csv", "id/1/"), FileTime.from(Instant.now().minusSeconds(3_600)));
+        List<String> watched = new ArrayList<>();
+        new Delivery(files(), List.of())
+                .awaitWriters(List.of(pin(file.getFileName().toString())), watched::add);
+        ExpectedToFail.because(
+                "its file looks an hour old", () -> assertThat(watched).isNotEmpty());
     }
 
     @Test

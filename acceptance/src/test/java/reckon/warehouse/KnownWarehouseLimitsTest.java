@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +117,23 @@ class KnownWarehouseLimitsTest {
         assertThatThrownBy(() -> file.requireSame(
                         PublishedFile.summed(root.toString(), List.of(file)).getFirst()))
                 .hasMessageContaining("has changed");
+    }
+
+    @Test
+    void damageFromBeforeTheUpgradeOfTheFirstReleaseIsFound() throws IOException {
+        PathUtils.copyDirectory(Path.of("../storage/src/test/resources/format-1/warehouse"), root);
+        Warehouse.Published old = Warehouse.open(root.toString()).find("night").orElseThrow();
+        assertThat(LateChecksums.areLacking(old)).isTrue();
+        PublishedFile file =
+                new PublishedFile("night", old.paths().getFirst(), old.files().getFirst());
+        byte[] bytes = Files.readAllBytes(root.resolve(file.path()));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(root.resolve(file.path()), bytes);
+        Throwable refusal = catchThrowable(() -> file.requireSame(
+                PublishedFile.summed(root.toString(), List.of(file)).getFirst()));
+        ExpectedToFail.because(
+                "its first checksum is that of the damaged bytes",
+                () -> assertThat(refusal).isNotNull());
     }
 
     private static Publication staged(Staging staging) throws IOException {

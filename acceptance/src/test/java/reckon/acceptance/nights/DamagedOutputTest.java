@@ -1,17 +1,27 @@
 package reckon.acceptance.nights;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.known.ExpectedToFail;
+import reckon.input.catalog.Catalog;
+import reckon.input.catalog.EarlierRuns;
+import reckon.input.catalog.PublishedFile;
+import reckon.input.site.LocalSite;
 import reckon.parquet.Checksums;
+import reckon.plan.SourceSpec;
+import reckon.warehouse.Warehouse;
 import tools.jackson.databind.JsonNode;
 
 /** Published files that decay, and keep their size and time. */
@@ -37,6 +47,35 @@ class DamagedOutputTest {
         flip(file);
         office.output("first").expect(0);
         office.publish("reader", reader);
+    }
+
+    @Test
+    void aReaderIsRefusedBeforeItStartsThoughNoCheckHasMetTheDamage(Office office) throws IOException {
+        JsonNode first =
+                office.publish("first", "CREATE TABLE t AS SELECT (hash(range) >> 1)::BIGINT AS id FROM range(50000);");
+        Path file = Path.of(first.path("output").asString(), "t", "part-00000.parquet");
+        Path warehouse = file.getParent().getParent().getParent();
+        SourceSpec reader = new SourceSpec(
+                SourceSpec.Format.PARQUET, List.of(office.key("first") + "/t/*.parquet"), new TreeMap<>(), true);
+        try (LocalSite site = new LocalSite();
+                Catalog sound = Catalog.shared(site, "", warehouse.toString());
+                Catalog damaged = Catalog.shared(site, "", warehouse.toString())) {
+            Warehouse.Published run = Warehouse.open(warehouse.toString())
+                    .find(office.key("first"))
+                    .orElseThrow();
+            EarlierRuns runs = (_, _) -> List.of(new PublishedFile(
+                    office.key("first"), run.paths().getFirst(), run.files().getFirst()));
+            sound.show(runs);
+            assertThat(sound.pin(reader).files()).hasSize(1);
+            flip(file);
+            damaged.show(runs);
+            Throwable refusal = catchThrowable(() -> damaged.pin(reader));
+            flip(file);
+            office.output("first").expect(0);
+            ExpectedToFail.because(
+                    "only its scan reads the file, and fails the run",
+                    () -> assertThat(refusal).isNotNull());
+        }
     }
 
     @Test
