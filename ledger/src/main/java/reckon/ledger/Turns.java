@@ -144,10 +144,21 @@ final class Turns {
         if (!Collections.disjoint(indexes.touchedBy(run.profile()), indexes.touchedBy(first.profile()))) {
             return Optional.of("with which it shares an index");
         }
+        if (first.state() == State.COMMITTED && hidesARunLike(first, run)) {
+            return Optional.of("which replaces a run like it");
+        }
         // Once a reader has started, its files are pinned and no writer needs to wait for it.
         return Optional.of("which reads its tables and goes first")
                 .filter(_ -> first.state() == State.QUEUED
                         && book.published().wouldChange(run, first.profile().paths()));
+    }
+
+    /** That one would stand again if its replacement were made void, and might then need claims in the run's indexes. */
+    private boolean hidesARunLike(Run replacement, Run run) {
+        return !run.profile().use().declared().isEmpty()
+                && book.published().lineFrom(replacement.profile().replaces()).stream()
+                        .limit(1)
+                        .anyMatch(hidden -> Look.of(hidden).isLike(Look.of(run)));
     }
 
     /** A run whose plan names no series may draw from any. */
