@@ -1,5 +1,7 @@
 package reckon.acceptance.faults;
 
+import java.util.concurrent.FutureTask;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -62,6 +64,31 @@ class PassingFaultsTest {
             Files.move(folder.resolve("away"), cluster.warehouse());
 
             night.join().expect(0);
+        }
+    }
+
+    @Test
+    void aSubmissionWithoutADeadlineWaitsForTheStoreOfItsWarehouse() throws Exception {
+        Bucket bucket = new Bucket(folder.resolve("store"), new Network.Loopback("127.251.49."), folder.resolve("copies"));
+        bucket.server.start();
+        try (Outpost cluster = new Outpost(folder, Bucket.WAREHOUSE, List.of(), bucket.environment)) {
+            bucket.create();
+            cluster.startWorker("w0", List.of(), bucket.environment);
+            cluster.awaitWorker("w0", worker -> worker.path("alive").asBoolean(false));
+            cluster.bill("monday", "INV");
+            bucket.server.kill();
+
+            var night = new FutureTask<>(() -> cluster.bill("tuesday", "INV"));
+            Thread.startVirtualThread(night);
+            while (!night.isDone() && cluster.client().get("/v1/runs/tuesday/admission")
+                    .filter(answer -> answer.path("waiting_for").asString("").contains("another try"))
+                    .isEmpty()) {
+                Thread.sleep(100);
+            }
+            bucket.server.start();
+            assertThat(night.get()).isEqualTo(3);
+        } finally {
+            bucket.server.destroy();
         }
     }
 

@@ -1,5 +1,6 @@
 package reckon.coordinator.admission;
 
+import reckon.s3.S3Address;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,7 +42,7 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                 boolean mayHavePassed = tries == 1 && StoreRefusal.caused(e);
                 if (!(mayHavePassed
                                 || isHeld(submission.request(), e)
-                                || (submission.deadlineMillis() != 0 && isStoreAway(e)))
+                                || isStoreAway(e, submission.deadlineMillis() != 0))
                         || services.majority()
                                 .read(view -> view.unfailedRun(submission.key()))
                                 .isPresent()) {
@@ -71,12 +72,18 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                 || publisher.problem().isPresent();
     }
 
-    /** A wrong address and a lost warehouse look the same, so only a deadline says that this is worth waiting for. */
-    private boolean isStoreAway(ReckonException failure) {
-        return ReckonException.isOutage(failure)
-                || (failure.kind() != ReckonException.Kind.USAGE
-                        && !RecoveryNeeded.caused(failure)
-                        && publisher.problem().isPresent());
+    /**
+     * An outage looks like a wrong address, and a folder that is not mounted like a lost one. A deadline says that either
+     * is worth waiting for, and the store of a warehouse that the ledger has taken over has the right address.
+     */
+    private boolean isStoreAway(ReckonException failure, boolean hasDeadline) {
+        if (ReckonException.isOutage(failure)) {
+            return hasDeadline || (S3Address.matches(services.warehouseAddress()) && publisher.mark().isPresent());
+        }
+        return hasDeadline
+                && failure.kind() != ReckonException.Kind.USAGE
+                && !RecoveryNeeded.caused(failure)
+                && publisher.problem().isPresent();
     }
 
     private boolean isHeld(PipelineRequest request, RuntimeException failure) {
