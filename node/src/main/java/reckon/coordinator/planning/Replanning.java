@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import reckon.plan.Lists;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -55,11 +56,7 @@ public final class Replanning implements Chores.Chore {
     public List<Run> due(LedgerView view) {
         List<Run> undecided = view.undecided();
         List<Run> remaking = view.remaking();
-        failures.keySet()
-                .retainAll(Stream.concat(undecided.stream(), remaking.stream())
-                        .map(Run::id)
-                        .toList());
-        return Stream.concat(
+        List<Run> due = Stream.concat(
                         undecided.stream()
                                 .filter(run -> run.state() == Run.State.QUEUED
                                         && view.obstacleOf(run).isEmpty()),
@@ -68,6 +65,9 @@ public final class Replanning implements Chores.Chore {
                                         .filter(execution -> !AdmittedPlan.isOfThisRelease(execution.plan()))
                                         .isPresent()))
                 .toList();
+        // A run that has started or lost its turn is tried afresh at its next.
+        failures.keySet().retainAll(Lists.map(due, Run::id));
+        return due;
     }
 
     @Override
