@@ -163,7 +163,7 @@ public final class Binder {
                     throw e;
                 };
             }
-            return late.allBind(plain) ? first.get() : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
+            return late.allBind(plain, () -> reached.accept(definitions.getLast().line())) ? first.get() : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
         }
 
         void refuseKeysOfTheInstant(Session plain, SideSessions side) {

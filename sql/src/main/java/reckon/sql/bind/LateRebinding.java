@@ -21,8 +21,9 @@ final class LateRebinding {
     }
 
     /** For one call. */
-    boolean allBind(Session plain) {
+    boolean allBind(Session plain, Runnable beforeEach) {
         return asked.entrySet().stream().allMatch(entry -> {
+            beforeEach.run();
             Boolean answer = entry.getValue().answer();
             return answer != null ? answer : binds(plain, entry.getKey());
         });

@@ -31,7 +31,7 @@ public final class Limits {
     public static final long BINDING_BYTES_PER_CHARACTER = 4_096;
 
     /** Of that process's processor time, for each statement. A long pipeline gets more of both. */
-    public static final int BINDING_SECONDS = 30;
+    public static final int BINDING_SECONDS = 20;
 
     public static final int CHARACTERS_PER_BINDING_SECOND = 1_000;
 
