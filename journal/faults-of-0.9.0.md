@@ -41,7 +41,7 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | H1 | Fixed: StuckRunTest, [passing-a-stuck-run](passing-a-stuck-run.md). Open behind a reader without a plan: LedgerLimitsTest |
 | H2 | Fixed for lists and structs: `LargeGroupsTest.rowsWithNullsAreNotComparedInPairs`. Open for a row inside the row: `NestedRowsTest`, [bug-row-in-subquery-hangs](bug-row-in-subquery-hangs.md) has the attempt. Large range joins were not tried. |
 | H3 | Not reproduced: six planned windows of 24 calls with destructors, over 0.5 to 2.8 million rows on 600 MiB, ended no worker (four were cancelled after 45 s). The guard is still an estimate; LargeGroupsTest covers it |
-| H4 | Open: NodeLimitsTest, [bug-cube-fills-the-leader](bug-cube-fills-the-leader.md). Macros and CUBE are fixed (LongChainsTest); five other forms still grow, and binding in a process was not built |
+| H4 | Fixed: BindersTest, NodeLimitsTest, [binding-in-a-process](binding-in-a-process.md) |
 | H5 | No bug: slow but bounded (1,990 views took a reviewer 24 s); not run again |
 | H6 | Fixed: BucketInputTest.aHugeRowGroupIsNotCopiedForASample (the cap of 256 MiB is older; the test is new) |
 | H7 | Open: PausedStoreTest.aRunGetsPastUploadsThatHang, [late-uploads](late-uploads.md) |
@@ -57,5 +57,7 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | P5 | Not examined: it is speed work |
 | P6 | Open, not attempted: such a repeat is refused and sent to `output`. [bug-roll-up-of-retired-nights-cannot-be-repeated](bug-roll-up-of-retired-nights-cannot-be-repeated.md) |
 | P7 | Fixed: OwnedFolderTest |
-| S1, S4, S5 | Not examined |
+| S1 | Open: AccessLimitsTest. `LocalCluster` still gives its nodes all roots. Narrower ones would refuse the commands that the manual shows, and an option for them is a feature |
+| S4 | Open, by reading: `deploy/night.sh` still speaks plain HTTP to its MinIO. It runs only the benchmark, on generated data. Listed without a test |
+| S5 | Open, not tried: it needs another system than Linux; [bug-link-swapped-after-its-check](bug-link-swapped-after-its-check.md). Listed without a test |
 | S2, S3 | Open: `AccessLimitsTest` |

@@ -1,13 +1,13 @@
 package reckon.acceptance.faults;
 
-import java.util.concurrent.FutureTask;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,7 +69,8 @@ class PassingFaultsTest {
 
     @Test
     void aSubmissionWithoutADeadlineWaitsForTheStoreOfItsWarehouse() throws Exception {
-        Bucket bucket = new Bucket(folder.resolve("store"), new Network.Loopback("127.251.49."), folder.resolve("copies"));
+        Bucket bucket =
+                new Bucket(folder.resolve("store"), new Network.Loopback("127.251.49."), folder.resolve("copies"));
         bucket.server.start();
         try (Outpost cluster = new Outpost(folder, Bucket.WAREHOUSE, List.of(), bucket.environment)) {
             bucket.create();
@@ -80,9 +81,12 @@ class PassingFaultsTest {
 
             var night = new FutureTask<>(() -> cluster.bill("tuesday", "INV"));
             Thread.startVirtualThread(night);
-            while (!night.isDone() && cluster.client().get("/v1/runs/tuesday/admission")
-                    .filter(answer -> answer.path("waiting_for").asString("").contains("another try"))
-                    .isEmpty()) {
+            while (!night.isDone()
+                    && cluster.client()
+                            .get("/v1/runs/tuesday/admission")
+                            .filter(answer ->
+                                    answer.path("waiting_for").asString("").contains("another try"))
+                            .isEmpty()) {
                 Thread.sleep(100);
             }
             bucket.server.start();

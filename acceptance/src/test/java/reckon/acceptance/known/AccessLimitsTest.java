@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
@@ -49,6 +51,21 @@ class AccessLimitsTest {
         ExpectedToFail.because(
                 "nothing is revoked before a restart",
                 () -> assertThatThrownBy(() -> running.checkClientTrusted(leaked, "EC")));
+    }
+
+    @Test
+    void aLocalClusterReadsOnlyThePlacesThatItWasGiven(@TempDir Path elsewhere) throws IOException {
+        Files.writeString(elsewhere.resolve("private.csv"), "pin\n4711\n");
+        try (RunningCluster cluster =
+                new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m")) {
+            String state = cluster.run(
+                            "look", "CREATE TABLE t AS FROM 'home/private.csv'", "--mount", "home=" + elsewhere)
+                    .json()
+                    .path("state")
+                    .asString("");
+            ExpectedToFail.because(
+                    "its nodes have all roots", () -> assertThat(state).isNotEqualTo("published"));
+        }
     }
 
     @Test

@@ -1,6 +1,5 @@
 package reckon.coordinator.admission;
 
-import reckon.s3.S3Address;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +15,7 @@ import reckon.coordinator.running.SchedulerHost;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.StoreRefusal;
 import reckon.plan.ReckonException;
+import reckon.s3.S3Address;
 import reckon.schedule.Standstill;
 
 /**
@@ -78,7 +78,9 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
      */
     private boolean isStoreAway(ReckonException failure, boolean hasDeadline) {
         if (ReckonException.isOutage(failure)) {
-            return hasDeadline || (S3Address.matches(services.warehouseAddress()) && publisher.mark().isPresent());
+            return hasDeadline
+                    || (S3Address.matches(services.warehouseAddress())
+                            && publisher.mark().isPresent());
         }
         return hasDeadline
                 && failure.kind() != ReckonException.Kind.USAGE

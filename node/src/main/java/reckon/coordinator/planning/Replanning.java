@@ -1,6 +1,5 @@
 package reckon.coordinator.planning;
 
-import reckon.plan.Lists;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.schedule.Standstill;
 

@@ -163,7 +163,10 @@ public final class Binder {
                     throw e;
                 };
             }
-            return late.allBind(plain, () -> reached.accept(definitions.getLast().line())) ? first.get() : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
+            return late.allBind(
+                            plain, () -> reached.accept(definitions.getLast().line()))
+                    ? first.get()
+                    : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
         }
 
         void refuseKeysOfTheInstant(Session plain, SideSessions side) {
