@@ -32,9 +32,7 @@ public final class Namespaces {
     public void create(String name, String pattern) {
         Namespace wanted = Namespace.of(name, pattern);
         ledger.requireOwnWarehouse();
-        if (definitions.find(name).isEmpty()) {
-            var _ = definitions.records().create(name, Namespace.FORMAT.pack(wanted));
-        }
+        definitions.create(wanted);
         definitions.find(name).filter(found -> !found.pattern().equals(pattern)).ifPresent(other -> {
             throw new ReckonException(
                     USAGE,
@@ -46,23 +44,19 @@ public final class Namespaces {
     /** What tells a namespace, even a damaged one, from every other that has had its name. Empty if there is none. */
     public Optional<String> identityOf(String name) {
         ledger.requireOwnWarehouse();
-        return Namespace.isName(name)
-                ? definitions
-                        .records()
-                        .parse(
-                                name,
-                                in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString())
-                : Optional.empty();
+        return definitions.standing(name).flatMap(turn -> definitions.records()
+                .parse(turn.record(), in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString()));
     }
 
     /** Returns whether it existed. No run is touched. */
     public boolean drop(String name) {
         ledger.requireOwnWarehouse();
-        if (!names().contains(name)) {
+        Optional<Definitions.Turn> definition = definitions.standing(name);
+        if (definition.isEmpty()) {
             return false;
         }
-        Optional<HistoryLog> log = definitions.unlessDamaged(name).map(this::logOf);
-        definitions.records().delete(name);
+        Optional<HistoryLog> log = definitions.unlessDamaged(name).filter(_ -> definitions.standing(name).equals(definition)).map(this::logOf);
+        definitions.drop(definition.get());
         logs.keySet().removeIf(namespace -> namespace.name().equals(name));
         log.ifPresent(HistoryLog::deleteAll);
         return true;

@@ -340,4 +340,25 @@ class NamespacesTest {
         assertThat(namespaces.refresh().getFirst().refused().get("t"))
                 .contains("of run 'night-1'", "Cast it to DOUBLE");
     }
+
+    /** A store may carry out a request at any later time. */
+    @Test
+    void lateRequestsNeitherTakeANewNamespaceNorBringBackAnOldOne() throws IOException {
+        for (int round = 0; round < 6; round++) {
+            Path record = FileUtils.listFiles(warehouse.resolve(".reckon/namespaces").toFile(), null, false).stream()
+                    .filter(file -> file.length() > 0)
+                    .findFirst()
+                    .orElseThrow()
+                    .toPath();
+            byte[] old = Files.readAllBytes(record);
+            assertThat(namespaces.drop("billing")).isTrue();
+
+            Files.write(record, old);
+            assertThat(newLeader().names()).isEmpty();
+            namespaces.create("billing", round + "-*");
+            Files.delete(record);
+
+            assertThat(newLeader().find("billing").orElseThrow().namespace().pattern()).isEqualTo(round + "-*");
+        }
+    }
 }
