@@ -1,5 +1,6 @@
 package reckon.planner.rewrite;
 
+import reckon.planner.rewrite.filter.SkipUnwantedValues;
 import java.util.function.BiFunction;
 import reckon.plan.Pipeline;
 import reckon.planner.PlanOptions;
@@ -108,6 +109,7 @@ public final class Rewriter {
     private void reduceCost() {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
         run(CheckSpellings::apply);
+        run(SkipUnwantedValues::apply);
         run(Rule.LOOK_UP_CLAIMS, LookUpClaims::apply);
         run(Rule.RANK_BEFORE_JOIN, RankBeforeJoin::apply);
         run(Rule.ORDER_JOINS, SinkSemiJoins::apply);
