@@ -1,5 +1,7 @@
 package reckon.acceptance.lake;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import reckon.acceptance.known.ExpectedToFail;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -168,6 +170,21 @@ abstract class ServedTypesCases {
     @FieldSource("CHANGES")
     void bothReadAcrossTheChange(Change change) {
         assertBothRead("c" + CHANGES.indexOf(change), change.filter, change.filter, "types-1");
+    }
+
+    /** It does the same on a table that Spark has written. */
+    @Test
+    void pyicebergFiltersOlderNightsAsSparkDoes() {
+        assertThat(readers.spark("SELECT * FROM folder.types.c0 WHERE v != 3")).isEmpty();
+        assertThat(readers.pyiceberg("folder", "types.c0", "v != 3 AND v IS NOT NULL")).isEmpty();
+        List<String> rows = readers.pyiceberg("folder", "types.c0", "v != 3");
+        ExpectedToFail.because("it takes a missing column for unequal", () -> assertThat(rows).isEmpty());
+
+        assertThat(readers.spark("SELECT * FROM folder.types.c6 WHERE v < 50000.00")).hasSize(1);
+        assertThat(readers.pyiceberg("folder", "types.c6", "v < 50.00")).hasSize(1);
+        ExpectedToFail.because(
+                "it casts a constant to each file's type",
+                () -> assertThatCode(() -> readers.pyiceberg("folder", "types.c6", "v < 50000.00")).doesNotThrowAnyException());
     }
 
     private void assertBothRead(String table, String inSpark, String inPython, String markOfPassing) {
