@@ -1,9 +1,8 @@
 package reckon.acceptance.lake;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import reckon.acceptance.known.ExpectedToFail;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -176,15 +176,19 @@ abstract class ServedTypesCases {
     @Test
     void pyicebergFiltersOlderNightsAsSparkDoes() {
         assertThat(readers.spark("SELECT * FROM folder.types.c0 WHERE v != 3")).isEmpty();
-        assertThat(readers.pyiceberg("folder", "types.c0", "v != 3 AND v IS NOT NULL")).isEmpty();
+        assertThat(readers.pyiceberg("folder", "types.c0", "v != 3 AND v IS NOT NULL"))
+                .isEmpty();
         List<String> rows = readers.pyiceberg("folder", "types.c0", "v != 3");
-        ExpectedToFail.because("it takes a missing column for unequal", () -> assertThat(rows).isEmpty());
+        ExpectedToFail.because(
+                "it takes a missing column for unequal", () -> assertThat(rows).isEmpty());
 
-        assertThat(readers.spark("SELECT * FROM folder.types.c6 WHERE v < 50000.00")).hasSize(1);
+        assertThat(readers.spark("SELECT * FROM folder.types.c6 WHERE v < 50000.00"))
+                .hasSize(1);
         assertThat(readers.pyiceberg("folder", "types.c6", "v < 50.00")).hasSize(1);
         ExpectedToFail.because(
                 "it casts a constant to each file's type",
-                () -> assertThatCode(() -> readers.pyiceberg("folder", "types.c6", "v < 50000.00")).doesNotThrowAnyException());
+                () -> assertThatCode(() -> readers.pyiceberg("folder", "types.c6", "v < 50000.00"))
+                        .doesNotThrowAnyException());
     }
 
     private void assertBothRead(String table, String inSpark, String inPython, String markOfPassing) {

@@ -65,11 +65,12 @@ class UnwantedValuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT x FROM v WHERE id < 3",
-        "SELECT id FROM v WHERE kind = 'WEIGHT' OR x IS NULL",
-        "SELECT x FROM v WHERE kind = 'WEIGHT' UNION ALL SELECT max(x) FROM doubled"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT x FROM v WHERE id < 3",
+                "SELECT id FROM v WHERE kind = 'WEIGHT' OR x IS NULL",
+                "SELECT x FROM v WHERE kind = 'WEIGHT' UNION ALL SELECT max(x) FROM doubled"
+            })
     void oneThatItKeepsDoes(String query) {
         for (PlanOptions plan : PLANS) {
             assertThatThrownBy(() -> engine.run(PIPELINE + query, plan)).hasMessageContaining("fragile");

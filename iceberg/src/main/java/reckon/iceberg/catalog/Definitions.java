@@ -1,13 +1,13 @@
 package reckon.iceberg.catalog;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.function.BinaryOperator;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Records;
@@ -49,7 +49,10 @@ public record Definitions(Records records) {
     }
 
     List<String> names() {
-        return latest("").values().stream().filter(Turn::defines).map(Turn::name).toList();
+        return latest("").values().stream()
+                .filter(Turn::defines)
+                .map(Turn::name)
+                .toList();
     }
 
     Optional<Namespace> unlessDamaged(String name) {
@@ -64,9 +67,11 @@ public record Definitions(Records records) {
     }
 
     Optional<Namespace> find(String name) {
-        return standing(name).flatMap(turn -> records.parse(
-                turn.record(),
-                in -> Namespace.FORMAT.unpack(in.readAllBytes(), Namespace.class, records.locationOf(turn.record()))));
+        return standing(name)
+                .flatMap(turn -> records.parse(
+                        turn.record(),
+                        in -> Namespace.FORMAT.unpack(
+                                in.readAllBytes(), Namespace.class, records.locationOf(turn.record()))));
     }
 
     /** Empty if the name is free. */

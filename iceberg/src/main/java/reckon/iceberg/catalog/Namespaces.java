@@ -44,8 +44,13 @@ public final class Namespaces {
     /** What tells a namespace, even a damaged one, from every other that has had its name. Empty if there is none. */
     public Optional<String> identityOf(String name) {
         ledger.requireOwnWarehouse();
-        return definitions.standing(name).flatMap(turn -> definitions.records()
-                .parse(turn.record(), in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString()));
+        return definitions
+                .standing(name)
+                .flatMap(turn -> definitions
+                        .records()
+                        .parse(
+                                turn.record(),
+                                in -> UUID.nameUUIDFromBytes(in.readAllBytes()).toString()));
     }
 
     /** Returns whether it existed. No run is touched. */
@@ -55,7 +60,10 @@ public final class Namespaces {
         if (definition.isEmpty()) {
             return false;
         }
-        Optional<HistoryLog> log = definitions.unlessDamaged(name).filter(_ -> definitions.standing(name).equals(definition)).map(this::logOf);
+        Optional<HistoryLog> log = definitions
+                .unlessDamaged(name)
+                .filter(_ -> definitions.standing(name).equals(definition))
+                .map(this::logOf);
         definitions.drop(definition.get());
         logs.keySet().removeIf(namespace -> namespace.name().equals(name));
         log.ifPresent(HistoryLog::deleteAll);

@@ -345,7 +345,9 @@ class NamespacesTest {
     @Test
     void lateRequestsNeitherTakeANewNamespaceNorBringBackAnOldOne() throws IOException {
         for (int round = 0; round < 6; round++) {
-            Path record = FileUtils.listFiles(warehouse.resolve(".reckon/namespaces").toFile(), null, false).stream()
+            Path record = FileUtils.listFiles(
+                            warehouse.resolve(".reckon/namespaces").toFile(), null, false)
+                    .stream()
                     .filter(file -> file.length() > 0)
                     .findFirst()
                     .orElseThrow()
@@ -358,7 +360,8 @@ class NamespacesTest {
             namespaces.create("billing", round + "-*");
             Files.delete(record);
 
-            assertThat(newLeader().find("billing").orElseThrow().namespace().pattern()).isEqualTo(round + "-*");
+            assertThat(newLeader().find("billing").orElseThrow().namespace().pattern())
+                    .isEqualTo(round + "-*");
         }
     }
 }

@@ -1,6 +1,5 @@
 package reckon.planner.rewrite;
 
-import reckon.planner.rewrite.filter.SkipUnwantedValues;
 import java.util.function.BiFunction;
 import reckon.plan.Pipeline;
 import reckon.planner.PlanOptions;
@@ -18,6 +17,7 @@ import reckon.planner.rewrite.column.PruneColumns;
 import reckon.planner.rewrite.filter.MoveFilters;
 import reckon.planner.rewrite.filter.ReduceByKey;
 import reckon.planner.rewrite.filter.SieveJoins;
+import reckon.planner.rewrite.filter.SkipUnwantedValues;
 import reckon.planner.rewrite.join.LookUpClaims;
 import reckon.planner.rewrite.join.NarrowRows;
 import reckon.planner.rewrite.join.OrderJoins;

@@ -31,8 +31,20 @@ import reckon.planner.rewrite.column.Liveness;
  */
 public final class SkipUnwantedValues {
     private static final int MAX_WEIGHT = 64;
-    private static final Set<String> PARTIAL_FUNCTIONS =
-            Set.of("ln", "log", "log2", "log10", "sqrt", "asin", "acos", "atanh", "gamma", "lgamma", "cot", "strptime", "make_date");
+    private static final Set<String> PARTIAL_FUNCTIONS = Set.of(
+            "ln",
+            "log",
+            "log2",
+            "log10",
+            "sqrt",
+            "asin",
+            "acos",
+            "atanh",
+            "gamma",
+            "lgamma",
+            "cot",
+            "strptime",
+            "make_date");
 
     /** For each column of a view that is read, a condition that cannot raise and holds wherever its value matters. */
     private final Map<String, Map<Column, Expr>> wantedOfViews = new HashMap<>();
@@ -40,14 +52,18 @@ public final class SkipUnwantedValues {
     private SkipUnwantedValues() {}
 
     public static Pipeline apply(Pipeline pipeline, Context context) {
-        if (pipeline.steps().stream().flatMap(step -> step.body().operators()).noneMatch(SkipUnwantedValues::hasPartial)) {
+        if (pipeline.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .noneMatch(SkipUnwantedValues::hasPartial)) {
             return pipeline;
         }
         SkipUnwantedValues pass = new SkipUnwantedValues();
         List<Step> steps = new ArrayList<>();
         for (Step step : pipeline.steps().reversed()) {
             boolean isView = step.role() == Pipeline.Role.VIEW && !Rels.makesChoice(step.body());
-            Map<Column, Expr> wanted = isView ? pass.wantedOfViews.getOrDefault(step.name(), Map.of()) : always(step.body().columns());
+            Map<Column, Expr> wanted = isView
+                    ? pass.wantedOfViews.getOrDefault(step.name(), Map.of())
+                    : always(step.body().columns());
             steps.add(step.withBody(pass.visit(step.body(), wanted)));
         }
         return context.withSteps(pipeline, steps.reversed());
@@ -55,7 +71,8 @@ public final class SkipUnwantedValues {
 
     private Rel visit(Rel rel, Map<Column, Expr> wanted) {
         if (rel instanceof Rel.Read read) {
-            passDown(read.assignments(), wanted, wantedOfViews.computeIfAbsent(read.step(), _ -> new LinkedHashMap<>()));
+            passDown(
+                    read.assignments(), wanted, wantedOfViews.computeIfAbsent(read.step(), _ -> new LinkedHashMap<>()));
             return read;
         }
         if (rel instanceof Rel.Project project && !Raising.callsError(project)) {
@@ -76,16 +93,20 @@ public final class SkipUnwantedValues {
     }
 
     /** Adds where the values' own columns are wanted, and returns the assignments with their guards. */
-    private static List<Assignment> passDown(List<Assignment> assignments, Map<Column, Expr> wanted, Map<Column, Expr> below) {
+    private static List<Assignment> passDown(
+            List<Assignment> assignments, Map<Column, Expr> wanted, Map<Column, Expr> below) {
         UnaryOperator<Expr> inlining = Rels.inlining(assignments);
         List<Assignment> guarded = new ArrayList<>();
         for (Assignment each : assignments) {
             Expr value = each.value();
             Expr where = safe(inlining.apply(wanted.getOrDefault(each.column(), Expr.Literal.FALSE)));
             value.reads().forEach(column -> below.merge(column, where, SkipUnwantedValues::either));
-            guarded.add(isPartial(value) && !where.equals(Expr.Literal.TRUE)
-                    ? new Assignment(each.column(), new Expr.Case(List.of(where), List.of(value), new Expr.Literal(value.type(), null)))
-                    : each);
+            guarded.add(
+                    isPartial(value) && !where.equals(Expr.Literal.TRUE)
+                            ? new Assignment(
+                                    each.column(),
+                                    new Expr.Case(List.of(where), List.of(value), new Expr.Literal(value.type(), null)))
+                            : each);
         }
         return guarded;
     }
@@ -106,13 +127,17 @@ public final class SkipUnwantedValues {
     }
 
     private static boolean hasPartial(Rel rel) {
-        return rel instanceof Rel.Project project && project.assignments().stream().anyMatch(each -> isPartial(each.value()));
+        return rel instanceof Rel.Project project
+                && project.assignments().stream().anyMatch(each -> isPartial(each.value()));
     }
 
     /** Arithmetic is left out: it fails only on an overflow, and a guard would slow nearly every plan. */
     private static boolean isPartial(Expr value) {
-        return (value instanceof Expr.Cast cast && !cast.tryCast() && cast.input().type().kind() == Type.Kind.VARCHAR
-                        && !cast.to().equals(Type.VARCHAR) && !cast.reads().isEmpty())
+        return (value instanceof Expr.Cast cast
+                        && !cast.tryCast()
+                        && cast.input().type().kind() == Type.Kind.VARCHAR
+                        && !cast.to().equals(Type.VARCHAR)
+                        && !cast.reads().isEmpty())
                 || (value instanceof Expr.Call call && PARTIAL_FUNCTIONS.contains(call.function()))
                 || value.operands().stream().anyMatch(SkipUnwantedValues::isPartial);
     }
