@@ -46,6 +46,18 @@ class LookAlikesTest {
     }
 
     @Test
+    void aLaterFolderOfAWordStopsOnlyNewNights() throws IOException {
+        cluster.writeInput("later/day=1/depot=9/a.parquet", "SELECT 900 AS amount");
+        cluster.writeInput("later/day=1/depot=10/a.parquet", "SELECT 1000 AS amount");
+        String sql = "CREATE TABLE t AS SELECT max(depot) FROM read_parquet('later/*/*/*.parquet') WHERE day = 1";
+        assertThat(rows("later", sql)).containsExactly("10");
+
+        cluster.writeInput("later/day=2/depot=TEST/a.parquet", "SELECT 5 AS amount");
+        assertThat(rows("later", sql)).containsExactly("10");
+        assertThat(cluster.run("later-anew", sql).json().path("error").asString()).contains("hive_types");
+    }
+
+    @Test
     void accountsThatDifferByAZeroAreNoCopies() throws IOException {
         cluster.writeInput("fees/account=A1/fees.csv", "SELECT 5 AS fee");
         cluster.writeInput("fees/account=A01/fees.csv", "SELECT 5 AS fee");

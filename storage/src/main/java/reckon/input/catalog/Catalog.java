@@ -395,7 +395,9 @@ public final class Catalog implements AutoCloseable {
 
         List<Source.Field> fields = SharedFields.of(
                 spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
-        doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
+        // A run that exists has passed this check, and no folder without a row of its own may fail it now.
+        boolean exists = !others.isEmpty() && !earlierInput().get().isEmpty();
+        doubts.noteKeys(spec, exists ? Map.of() : HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);
