@@ -17,7 +17,7 @@ a run has the same types with `--expect`, on workers' disks, and for undeclared 
 The folders `7` and `10` tonight and `K7` on another day are the same in both cases, and one pipeline means numbers and the other codes. Only `hive_types`, or a path that names the day, says which.
 
 **A folder `day=tmp` with a file** makes `day` text. `day = '2027-01-04'` then still rules it out, and a repeat returns its result. `day = DATE '2027-01-04'` fails on it in a new run, as in DuckDB 1.5.1.
-So a repeat is refused too: nothing shows that those rows are not tonight's. A NULL folder changes no type and refuses no repeat; here DuckDB makes dates text, and Reckon never has.
+So a repeat is refused too: nothing shows that those rows are not tonight's. A NULL folder changes no type and refuses no repeat; here DuckDB makes the key text, and Reckon never has.
 
 **Runs that exist already.** A queued run keeps the types of its first plan. A repeat, or a committed run that is made again, takes the types of its own files if its SQL no longer binds on those of all folders.
 
@@ -27,5 +27,7 @@ So a repeat is refused too: nothing shows that those rows are not tonight's. A N
 and pruning would drop it silently. Sources with `union_by_name`, `store_rejects`, several paths or undeclared CSV have all files as their input, as in DuckDB.
 
 **Promises.** The checks of files and the comparison on a repeat hold for a run's input, of which a folder that is ruled out is no part. To check it all the same would let tomorrow's half-written file refuse tonight.
+
+**Check.** Of 250 random trees and filters, 227 ended as in DuckDB 1.5.1. Fifteen differ by that NULL folder, seven are refused for ordering numbers as text beside `TEST` or `tmp`, and one runs where DuckDB fails.
 
 **Cost.** If a pipeline reads an undeclared key below the first level, each folder above that key is listed: 2,555 listings for seven years of days, 16 at once. No file of theirs is opened. `hive_types` spares that.

@@ -12,6 +12,8 @@ In each row, two situations show Reckon the same bytes, and need different answe
 | A CSV file that is quiet and ends with a line | It is whole | Its remote writer stalls |
 | A machine with a copy is down | Its copy is equal | It alone was corrected. A majority of copies agrees in both cases |
 | Parquet without checksums holds `v501` | It was sent | `v500` lost a bit |
+| So does a file of 0.1.0 at its upgrade | It was published | It has decayed since |
+| Small equal files have unrelated names | Two depots sent one fee each | One file was sent twice |
 
 **`1.250` beside tabs, bars or semicolons is real doubt.** A German spreadsheet writes 1,250 in just this way beside semicolons and tabs, and a wrong choice is wrong by a factor of 1,000.
 For bars the evidence is weaker, but nothing in the file settles it either. The refusal stays, and a declared `DECIMAL(9,3)` lifts it.
@@ -21,6 +23,8 @@ For bars the evidence is weaker, but nothing in the file settles it either. The 
 | Case | The fix and its price |
 |---|---|
 | `touch` on a large file fails its run | All input is read before any is planned. |
+| A CSV writer whose clock is over five minutes behind is not watched | Its file looks like yesterday's. So every first run on unlisted CSV of any age would wait 3 s or 12 s, and would still miss a writer that stalls. |
+| Damage in the warehouse that no check has met fails a scan, where 0.9.0 refused admission | Admission would read what the scans read again. With a deleted and a flipped table and claim, both releases exit with 1, name the file, publish nothing, and take the key again after the restore. |
 | A nested decimal of over 38 digits fails | Reckon needs its own reader of nested columns. |
 
 ## Leads

@@ -54,7 +54,8 @@ class LookAlikesTest {
 
         cluster.writeInput("later/day=2/depot=TEST/a.parquet", "SELECT 5 AS amount");
         assertThat(rows("later", sql)).containsExactly("10");
-        assertThat(cluster.run("later-anew", sql).json().path("error").asString()).contains("hive_types");
+        assertThat(cluster.run("later-anew", sql).json().path("error").asString())
+                .contains("hive_types");
     }
 
     @Test
