@@ -11,7 +11,7 @@
 enters such runs. Entering every run without an entry would have moved one from the middle of the history to its end.
 
 The same tester found the converse. A logbook that ended before an earlier recovery passed, since only runs of its last writer counted. Runs are now compared by their turns, which
-go on from ledger to ledger.
+go on from ledger to ledger. Void runs do not count, since their turns are given out again; another tester found that.
 
 **Wrong guess.** The first test billed runs without a recorded profile, which the rule exempts, so it would have passed without the fix.
 

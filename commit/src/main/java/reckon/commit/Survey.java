@@ -1,6 +1,7 @@
 package reckon.commit;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -146,9 +147,15 @@ public record Survey(
         Comparator<Receipt> inTurns = Comparator.<Receipt>comparingLong(
                         run -> run.profile().use().turn())
                 .thenComparingLong(Receipt::admittedAtMillis);
-        Optional<Receipt> last = logbook.receipts().stream().max(inTurns);
+        Map<String, Receipt> entered = new HashMap<>();
+        logbook.receipts().forEach(run -> entered.put(run.runId(), run));
+        // A void run's turn is given out again.
+        Optional<Receipt> last = entered.values().stream()
+                .filter(run -> run.retention() != Retention.VOID)
+                .max(inTurns);
         return contents.receipts().stream()
                 .filter(run -> run.profile().recorded() && run.retention() == Retention.KEPT)
+                .filter(run -> !entered.containsKey(run.runId()))
                 .filter(run -> last.isEmpty() || inTurns.compare(run, last.get()) > 0)
                 .sorted(inTurns)
                 .toList();

@@ -89,6 +89,7 @@ class RestoresTest {
         Records records = folder().open().records();
         try (Keeper first = Keeper.founding(root.resolve("first"), folder())) {
             publish(first, commit(first, folder(), "monday", 2_000));
+            first.custody.makeVoid(commit(first, folder(), "given-up", 3_000).receipt());
         }
         List<String> backup = records.names("log-");
         try (Keeper second = Keeper.founding(root.resolve("second"), folder())) {
