@@ -50,7 +50,7 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | H10 | Fixed with a deadline: PassingFaultsTest. Open for a submission without one: PatienceTest, [one-patience](one-patience.md) |
 | H11 | Fixed: StandstillTest. Open if the leader changes on a dead store beside runs that fill all slots, or while a submission is held: CostlyFaultsTest, [bug-tries-count-as-progress](bug-tries-count-as-progress.md) |
 | H12 | Fixed: `IndexUpkeepTest.anAdoptionThatWaitsHoldsUpNoOther` |
-| H13 | Fixed for a lost file: `NamespacesTest.metadataIsMadeAgainOnceOneOfItsFilesIsLost`. The lead of pyiceberg's filter on a narrower decimal was not tried. |
+| H13 | Fixed for a lost file: `NamespacesTest.metadataIsMadeAgainOnceOneOfItsFilesIsLost`. The filter on a narrower decimal is [pyiceberg's own fault](bug-pyiceberg-misfilters-older-nights.md). |
 | P1, P3, P8, P9 | Not attempted: speed or scale |
 | P2 | Open, not attempted: AcrossLeadersTest asserts today's behaviour |
 | P4 | Open, not attempted: CostlyFaultsTest, [lost-choices](lost-choices.md); it costs only time |

@@ -89,7 +89,6 @@ public record Definitions(Records records) {
 
     void drop(Turn definition) {
         var _ = records.create(definition.next().record(), new byte[0]);
-        records.delete(definition.record());
     }
 
     private Optional<Turn> latestOf(String name) {

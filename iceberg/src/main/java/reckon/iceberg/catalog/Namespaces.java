@@ -66,7 +66,12 @@ public final class Namespaces {
                 .map(this::logOf);
         definitions.drop(definition.get());
         logs.keySet().removeIf(namespace -> namespace.name().equals(name));
-        log.ifPresent(HistoryLog::deleteAll);
+        try {
+            definitions.records().delete(definition.get().record());
+            log.ifPresent(HistoryLog::deleteAll);
+        } catch (ReckonException _) {
+            // It is dropped, and nothing reads what is left. A store may forbid deletions.
+        }
         return true;
     }
 

@@ -364,4 +364,13 @@ class NamespacesTest {
                     .isEqualTo(round + "-*");
         }
     }
+
+    @Test
+    void aDropCountsThoughItsFilesCannotBeDeleted() throws IOException {
+        publish("night-1", "1 AS v");
+        Files.createDirectories(
+                Path.of(namespaces.find("billing").orElseThrow().manifests().locationOf("full"), "folder"));
+        assertThat(namespaces.drop("billing")).isTrue();
+        assertThat(namespaces.names()).isEmpty();
+    }
 }
