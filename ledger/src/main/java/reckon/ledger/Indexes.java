@@ -276,6 +276,7 @@ public final class Indexes {
         List<String> later = (line.isEmpty() ? Stream.<Run>empty() : runs.inTurns().stream())
                 .dropWhile(run -> !line.contains(run.key()))
                 .filter(run -> runs.stands(run)
+                        && !run.buildsClaims()
                         && !line.contains(run.key())
                         && !run.key().equals(key))
                 .filter(run -> declaredBy(run.key()).contains(index)

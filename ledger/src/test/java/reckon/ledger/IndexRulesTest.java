@@ -394,11 +394,10 @@ class IndexRulesTest {
         List<String> tables = List.of("invoices", "lines");
         ledger.publish("monday", stripped);
         skip("monday", pipeline(tables, "INV", day("2")), null);
-        bill("tuesday", pipeline(tables, "INV", day("2")));
+        var ofFormat5 = new IndexUse(List.of(day("2")), List.of(), List.of("INV"), List.of(), Waivers.NONE, 0L, null);
+        bill("tuesday", new RunProfile(true, tables, List.of(), null, null, ofFormat5));
         // Without the skip, this is the history that such a release left.
-        List<Receipt> receipts = ledger.receipts;
-        ledger = new Scripted("upgraded");
-        ledger.apply(new Command.CatchUp(receipts));
+        loseTheAmendments();
 
         ledger.publish("wednesday", stripped);
         refuse(pipeline(tables, "INV", day("3")), "1 run(s)", "--run wednesday");
@@ -450,6 +449,48 @@ class IndexRulesTest {
         skip("south-1", declares(day("2")), null);
         bill("north-2", declares(day("2")));
         refuse(pipeline(tables, "SOUTH", day("3"), constant("south", "day", "2")), "--run south-1");
+    }
+
+    @Test
+    void aNightWhoseAdoptionIsLostIsAskedForAgain() {
+        List<String> tables = List.of("invoices", "lines");
+        bill("monday", declares());
+        amend(List.of(new Amendment.Adopted("monday", day("1"))));
+        ledger.publish("tuesday", pipeline(tables, "NEW", day("2")));
+        ledger.publish("wednesday", pipeline(tables, "NEW"));
+        amend(List.of(new Amendment.Adopted("wednesday", day("3"))));
+        ledger.publish("thursday", pipeline(tables, "NEW", day("4")));
+        loseTheAmendments();
+        refuse(pipeline(tables, "NEW", day("1")), "--run monday --run wednesday");
+    }
+
+    @Test
+    void upgradedNeighboursBeginANewSeriesTogether() {
+        List<String> north = List.of("invoices", "totals");
+        List<String> south = List.of("invoices");
+        ledger.publish("north-1", pipeline(north, "INV", day("1")));
+        skip("north-1", pipeline(south, "INV", IDS), "north-*");
+        ledger.publish("south-1", pipeline(south, "INV", IDS));
+        ledger.publish("north-2", pipeline(north, "INV", day("2")));
+        loseTheAmendments();
+        amend(List.of(new Amendment.Skipped("north-1", "ids")));
+
+        ledger.publish("south-2", pipeline(south, "NEW", IDS));
+        ledger.publish("north-3", pipeline(north, "NEW", day("3")));
+    }
+
+    @Test
+    void anAdoptionIsNoLaterNight() {
+        bill("monday", declares(IDS));
+        var use = new IndexUse(List.of(), List.of("ids"), List.of(), List.of(), Waivers.NONE);
+        ledger.publish("adopt-1", profile(null, use.buildingClaims()));
+        assertThat(indexes().history("ids", null, "monday").later()).isEmpty();
+    }
+
+    private void loseTheAmendments() {
+        List<Receipt> receipts = ledger.receipts;
+        ledger = new Scripted("rebuilt");
+        ledger.apply(new Command.CatchUp(receipts));
     }
 
     private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
