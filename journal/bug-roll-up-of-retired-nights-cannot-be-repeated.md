@@ -8,3 +8,6 @@
 also read input files is refused with exit code 2 and sent to `output`: only binding tells which files its paths match now, and attaching could hide a change.
 
 **Test.** `EarlierRunsTest.aRollUpWhoseOnlyNightIsRetiredCanBeRepeated`.
+
+**Still open.** That test marks the refusal as expected to fail. A fix has to keep the columns of retired tables, or the paths and pruned folders of each
+source, which are both new stored formats. It was not built, since no row is lost and `output` gives the result.

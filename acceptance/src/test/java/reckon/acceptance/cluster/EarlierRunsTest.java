@@ -32,6 +32,7 @@ import reckon.acceptance.faults.LiveFiles;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
+import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code published/} shows, on real processes. Each test has keys, tables and series of its own. */
@@ -296,7 +297,9 @@ class EarlierRunsTest {
         cluster.run("total-of-gone", rollUp, "--time-zone", "Asia/Tokyo").expect(2);
         cluster.run("total-of-gone", rollUp + " LIMIT 1").expect(2);
         // Its input can be compared only by binding it, and a scheduler should not go on asking.
-        assertThat(cluster.run("rated-gone", rated).expect(2).err()).contains("reckon output");
+        Reckon.Result repeat = cluster.run("rated-gone", rated);
+        ExpectedToFail.because("the retired night's columns are not kept", () -> repeat.expect(0));
+        assertThat(repeat.expect(2).err()).contains("reckon output");
     }
 
     @Test

@@ -426,6 +426,19 @@ class IndexUpkeepTest {
         office.adoptRuns(IDS + INDEX, "first").expect(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM (SELECT to_timestamp(id) AS id, true AS kept FROM 'in.parquet' UNION ALL SELECT now(), false) WHERE kept",
+                "SELECT s.id FROM (SELECT unnest([{'id': id, 'tag': uuid()}]) AS s FROM 'in.parquet')"
+            })
+    void aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue(String query) {
+        var run = office.submit("first", "CREATE TABLE $own_billed AS " + query + ";" + INDEX);
+        ExpectedToFail.because(
+                "origins are followed by column, and not by row or field",
+                () -> assertThat(run.path("error").asString("")).doesNotContain("is computed from"));
+    }
+
     @Test
     void theAdvisedCommandWorksAsPrinted() throws IOException {
         office.publish("first", IDS);
