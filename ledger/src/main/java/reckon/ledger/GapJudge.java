@@ -72,22 +72,23 @@ final class GapJudge {
             return unsettled;
         }
         Map<Look, Boolean> together = new HashMap<>();
-        boolean isFirst = gaps.declaring().isEmpty();
         List<String> patterns = Lists.filter(
-                gaps.skippedPatterns(),
-                pattern -> key == null ? !isFirst : !FilenameUtils.wildcardMatch(key, pattern));
-        List<Amendment.Scope> scopes = gaps.scopes()
-                .filter(scope -> scope.pattern() != null && patterns.contains(scope.pattern()))
-                .toList();
+                gaps.skippedPatterns(), pattern -> key == null || !FilenameUtils.wildcardMatch(key, pattern));
         List<String> neighbours = gaps.neighbours();
         Predicate<Run> isANeighbours = run -> !Collections.disjoint(gaps.indexesOf(run), neighbours);
+        // Before the first night, a pattern may be that of the pipeline's own keys.
+        if (nights.isEmpty()) {
+            List<Amendment.Scope> scopes = gaps.scopes().toList();
+            return Lists.filter(
+                    unsettled,
+                    run -> !isANeighbours.test(run)
+                            || scopes.stream().noneMatch(scope -> own.isNoCloserTo(Look.of(run), scope)));
+        }
         Set<Kind> accustomed =
                 kindsPassedUnnamed(Lists.filter(alike, run -> !Gaps.matches(run, patterns) && !isANeighbours.test(run)));
         return Lists.filter(
                 unsettled,
-                run -> isFirst
-                        ? scopes.stream().noneMatch(scope -> covers(scope, run))
-                        : (forerunnerBeside(run).isEmpty()
+                run -> (forerunnerBeside(run).isEmpty()
                                         && !together.computeIfAbsent(Look.of(run), this::hasChangedTogetherWith))
                                 || !(isANeighbours.test(run)
                                         || Gaps.matches(run, patterns)
@@ -98,10 +99,6 @@ final class GapJudge {
     private Optional<Run> forerunnerBeside(Run run) {
         return forerunners.computeIfAbsent(
                 Look.of(run), look -> gaps.lastDeclaring(earlier -> own.isNoCloserTo(look, earlier)));
-    }
-
-    private boolean covers(Amendment.Scope skip, Run run) {
-        return FilenameUtils.wildcardMatch(run.key(), skip.pattern()) && own.isNoCloserTo(Look.of(run), skip);
     }
 
     /** Two pipelines come no closer by both beginning this month's series, or by both getting a new table. */

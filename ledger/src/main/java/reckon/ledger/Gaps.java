@@ -43,10 +43,10 @@ public record Gaps(PublishedRuns published, String index) {
         return alike.isEmpty() ? alike : judge.unexcused(alike, key);
     }
 
-    /** For each kind of key among these runs, a pattern that spares the index's own runs and the new one. */
-    Stream<String> patternsFor(List<Run> others, String key) {
+    /** For each kind of key among these runs, a pattern that spares the index's own runs and these keys. */
+    Stream<String> patternsFor(List<Run> others, List<String> keys) {
         List<String> own = Lists.join(
-                List.of(key), Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
+                keys, Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
         return others.reversed().stream()
                 .map(run -> AdoptAdvice.patternsOf(run.key()))
                 .distinct()

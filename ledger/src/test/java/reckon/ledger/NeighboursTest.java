@@ -77,20 +77,6 @@ class NeighboursTest {
         assertThat(refused).containsExactly("night-2");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "freight"})
-    void aPatternCoversTheRunsBeforeTheFirstNight(String index) {
-        run("freight-1", "invoices", "", index);
-        RunProfile fees = profile("fees-1", "invoices", "FEE", "fees");
-        skipAsAdvised(refusalOf("fees-1", fees), fees);
-        run("freight-2", "invoices", "", index);
-        ledger.admit("freight-3", profile("freight-3", "invoices", "", index));
-
-        run("fees-1", "invoices", "FEE", "fees");
-
-        assertThat(refused).isEmpty();
-    }
-
     @Test
     void aPatternOfItsOwnKeyCoversNoLaterNight() {
         run("night-1", "invoices", "", "");
@@ -98,7 +84,9 @@ class NeighboursTest {
         assertThat(refusalOf("night-3", night)).doesNotContain("night-*");
         skipAsAdvised("--run night-*", night);
         run("night-2", "invoices", "", "");
-        assertThat(refusalOf("night-3", night)).contains("1 run(s)", "--run night-2");
+        for (String key : List.of("night-3", "fix-1")) {
+            assertThat(refusalOf(key, night)).contains("1 run(s)", "--run night-2");
+        }
     }
 
     @Test

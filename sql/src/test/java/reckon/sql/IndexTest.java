@@ -184,6 +184,8 @@ class IndexTest {
             `SELECT unnest([ago(INTERVAL 1 DAY), now()]) AS k` | the instant of the run
             `SELECT {'id': a, 'at': now()}::VARCHAR AS k FROM billed` | the instant of the run
             `SELECT 'x' AS k UNION ALL FROM (VALUES ('y'), (strftime(now(), '%c')))` | the instant of the run
+            SELECT lead(to_timestamp(a), 1, now()) OVER (ORDER BY a) AS k FROM billed | the instant of the run
+            SELECT replace(a::VARCHAR, '{at}', now()::VARCHAR) AS k FROM billed | the instant of the run
             SELECT uuid() AS k                                                  | next_number, random or uuid
             SELECT max(CAST(random() * 9 AS INTEGER)) AS k FROM billed          | next_number, random or uuid
             SELECT concat('N', next_number('S', row_number() OVER (ORDER BY a))) AS k FROM billed UNION SELECT 'x' | next_number, random

@@ -200,6 +200,19 @@ class AdoptedNightsTest {
                 () -> assertThat(refused).isTrue());
     }
 
+    @Test
+    void aPatternCoversNoRunBeforeTheFirstNight() {
+        office.publish("fees-1", LINES);
+        office.adoptRuns(LINES + ON_IDS, "fees-*", "--skip").expect(0);
+        office.publish("fees-2", LINES);
+        String error = office.submit("first", LINES + ON_IDS).path("error").asString("");
+        ExpectedToFail.because(
+                "it may be the pattern of the pipeline's own old nights",
+                () -> assertThat(error).doesNotContain(office.key("fees-2")));
+        office.adoptRuns(LINES + ON_IDS, "fees-*", "--skip").expect(0);
+        office.publish("first", LINES + ON_IDS);
+    }
+
     private static String invoices(String kind) {
         return """
                 CREATE TABLE $own_%s AS SELECT *, getvariable('day') AS day FROM 'in.parquet';

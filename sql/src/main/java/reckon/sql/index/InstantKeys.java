@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
@@ -87,7 +88,7 @@ public final class InstantKeys {
         Stream<Function<Type, Expr>> rows = operands.stream().allMatch(Optional::isPresent)
                 ? Stream.of(InstantKeys::nothing)
                 : operands.stream().flatMap(Optional::stream).anyMatch(Example::differs)
-                        ? Stream.of(type -> sample(type, "1"), InstantKeys::nothing, type -> sample(type, "UTC"))
+                        ? Stream.of(type -> sample(type, "1"), InstantKeys::nothing, type -> sample(type, "UTC"), type -> sample(type, textOf(operands)))
                         : Stream.empty();
         return operands.isEmpty()
                 ? Optional.empty()
@@ -126,6 +127,14 @@ public final class InstantKeys {
             // A made-up row that the formula cannot take shows nothing.
             return Optional.empty();
         }
+    }
+
+    /** A text in which a function such as {@code replace} finds what it looks for. */
+    private static String textOf(List<Optional<Example>> operands) {
+        return operands.stream()
+                .flatMap(Optional::stream)
+                .flatMap(known -> Stream.ofNullable(((Expr.Literal) known.early()).text()))
+                .collect(Collectors.joining());
     }
 
     private static Expr nothing(Type type) {
@@ -185,7 +194,12 @@ public final class InstantKeys {
     private static Stream<Assignment> ofOneRow(AggregateCall call) {
         Column result = call.result();
         return call.arguments().stream()
-                .limit(call.function().equals("count") ? 0 : 1)
+                .limit(
+                        switch (call.function()) {
+                            case "count" -> 0;
+                            case "arg_min", "arg_max", "min_by", "max_by", "argmin", "argmax", "arg_min_null", "arg_max_null" -> 1;
+                            default -> call.arguments().size();
+                        })
                 .map(value -> new Assignment(result, value.castTo(result.type())));
     }
 }
