@@ -1,6 +1,5 @@
 package reckon.ledger;
 
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -17,15 +16,13 @@ import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
-import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 
 /** Judges the runs without claims for one pipeline. */
 final class GapJudge {
     /** Without the names of its series, which may change with the year. */
-    private record Kind(
-            Set<String> tables, List<String> indexes, boolean hasASeriesOfItsOwn, boolean sharesASeries) {}
+    private record Kind(Set<String> tables, List<String> indexes, boolean hasASeriesOfItsOwn, boolean sharesASeries) {}
 
     private final Gaps gaps;
     private final RunProfile pipeline;
@@ -48,8 +45,7 @@ final class GapJudge {
         }
         // A renamed index must also cover the nights from before the tables and series were renamed.
         List<String> former = Lists.filter(
-                indexes,
-                name -> gaps.declaring().isEmpty() || !own.indexes().contains(name));
+                indexes, name -> gaps.declaring().isEmpty() || !own.indexes().contains(name));
         Look look = Look.of(run);
         return own.sharesASeriesWith(look)
                 || (own.isLike(look)
@@ -84,15 +80,15 @@ final class GapJudge {
                     run -> !isANeighbours.test(run)
                             || scopes.stream().noneMatch(scope -> own.isNoCloserTo(Look.of(run), scope)));
         }
-        Set<Kind> accustomed =
-                kindsPassedUnnamed(Lists.filter(alike, run -> !Gaps.matches(run, patterns) && !isANeighbours.test(run)));
+        Set<Kind> accustomed = kindsPassedUnnamed(
+                Lists.filter(alike, run -> !Gaps.matches(run, patterns) && !isANeighbours.test(run)));
         return Lists.filter(
                 unsettled,
                 run -> (forerunnerBeside(run).isEmpty()
-                                        && !together.computeIfAbsent(Look.of(run), this::hasChangedTogetherWith))
-                                || !(isANeighbours.test(run)
-                                        || Gaps.matches(run, patterns)
-                                        || accustomed.contains(kindOf(run, own))));
+                                && !together.computeIfAbsent(Look.of(run), this::hasChangedTogetherWith))
+                        || !(isANeighbours.test(run)
+                                || Gaps.matches(run, patterns)
+                                || accustomed.contains(kindOf(run, own))));
     }
 
     /** The last run with the index that was as like this one as the pipeline is. What held for it holds for the pipeline. */
@@ -195,7 +191,8 @@ final class GapJudge {
             Look look = Look.of(run);
             if (gaps.skipsOf(run).isEmpty() && (wasPassed(run) || wasApartBeforeNaming(run, look))) {
                 thenAndNow(run)
-                        .filter(night -> look.hasANameBeyond(night) || !night.indexes().containsAll(look.indexes()))
+                        .filter(night ->
+                                look.hasANameBeyond(night) || !night.indexes().containsAll(look.indexes()))
                         .forEach(night -> kinds.add(kindOf(run, night)));
             }
         }

@@ -1,16 +1,8 @@
 package reckon.ledger;
 
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
@@ -19,7 +11,6 @@ import reckon.plan.Lists;
 import reckon.plan.RunProfile;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
-import reckon.plan.night.Night;
 
 /**
  * The runs that look like an index's own, and have no claims in it. One common table name or series refuses a pipeline.
@@ -45,8 +36,8 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** For each kind of key among these runs, a pattern that spares the index's own runs and these keys. */
     Stream<String> patternsFor(List<Run> others, List<String> keys) {
-        List<String> own = Lists.join(
-                keys, Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
+        List<String> own =
+                Lists.join(keys, Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
         return others.reversed().stream()
                 .map(run -> AdoptAdvice.patternsOf(run.key()))
                 .distinct()

@@ -155,7 +155,13 @@ final class IndexRules {
                 .filter(run -> run.state().isUndecided())
                 .map(run -> " Wait until run '%s' has ended.".formatted(run.key()))
                 .limit(1);
-        List<String> patterns = gaps.patternsFor(lacking, Lists.join(List.of(key), Stream.ofNullable(profile.replaces()).toList())).limit(NAMED_RUNS).toList();
+        List<String> patterns = gaps.patternsFor(
+                        lacking,
+                        Lists.join(
+                                List.of(key),
+                                Stream.ofNullable(profile.replaces()).toList()))
+                .limit(NAMED_RUNS)
+                .toList();
         return Optional.of("""
                 %d run(s) with a table name or a series of this pipeline have no claims in the unique index %s, so their rows \
                 could be billed again: '%s'%s.%s

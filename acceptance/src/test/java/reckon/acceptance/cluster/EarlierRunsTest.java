@@ -29,10 +29,10 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.faults.LiveFiles;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
-import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code published/} shows, on real processes. Each test has keys, tables and series of its own. */

@@ -199,8 +199,12 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     }
 
     private void compareCounts(String key, Claims rebuilt, Scene scene) {
-        for (Claims own :
-                services.majority().read(view -> view.run(key)).orElseThrow().profile().use().claims()) {
+        for (Claims own : services.majority()
+                .read(view -> view.run(key))
+                .orElseThrow()
+                .profile()
+                .use()
+                .claims()) {
             if (own.index().equals(rebuilt.index()) && own.count() != rebuilt.count()) {
                 scene.onOtherCount.accept("Run '%s' claimed %d key(s) in %s, and this would give it %d."
                         .formatted(key, own.count(), own.index(), rebuilt.count()));

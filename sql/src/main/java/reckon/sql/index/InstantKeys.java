@@ -88,7 +88,11 @@ public final class InstantKeys {
         Stream<Function<Type, Expr>> rows = operands.stream().allMatch(Optional::isPresent)
                 ? Stream.of(InstantKeys::nothing)
                 : operands.stream().flatMap(Optional::stream).anyMatch(Example::differs)
-                        ? Stream.of(type -> sample(type, "1"), InstantKeys::nothing, type -> sample(type, "UTC"), type -> sample(type, textOf(operands)))
+                        ? Stream.of(
+                                type -> sample(type, "1"),
+                                InstantKeys::nothing,
+                                type -> sample(type, "UTC"),
+                                type -> sample(type, textOf(operands)))
                         : Stream.empty();
         return operands.isEmpty()
                 ? Optional.empty()
@@ -197,7 +201,14 @@ public final class InstantKeys {
                 .limit(
                         switch (call.function()) {
                             case "count" -> 0;
-                            case "arg_min", "arg_max", "min_by", "max_by", "argmin", "argmax", "arg_min_null", "arg_max_null" -> 1;
+                            case "arg_min",
+                                    "arg_max",
+                                    "min_by",
+                                    "max_by",
+                                    "argmin",
+                                    "argmax",
+                                    "arg_min_null",
+                                    "arg_max_null" -> 1;
                             default -> call.arguments().size();
                         })
                 .map(value -> new Assignment(result, value.castTo(result.type())));
