@@ -43,7 +43,7 @@ final class PredicateCompiler {
             case Expr.And and -> combine(and.terms(), wanted, wanted);
             case Expr.Or or -> combine(or.terms(), wanted, !wanted);
             case Expr.Compare compare -> compare(compare, wanted);
-            case Expr.In in -> in(in, wanted);
+            case Expr.In in -> in.nestsIn() ? Optional.empty() : in(in, wanted);
             case Expr.Call call -> match(call, wanted);
             case Expr.IsNull test -> isNull(test.input(), wanted);
             case Expr.Ref _, Expr.Literal _, Expr.Cast _ ->

@@ -35,7 +35,7 @@ public final class CheapExpressions {
                                 .allMatch(part -> part.matches("(?i)(\\W|and|between|try|coalesce)*+"));
                     default -> true;
                 };
-        return isItselfCheap && expr.operands().stream().allMatch(CheapExpressions::isCheap);
+        return isItselfCheap && !expr.nestsIn() && expr.operands().stream().allMatch(CheapExpressions::isCheap);
     }
 
     private static boolean takesAndGivesFixedWidths(Expr expr) {

@@ -161,6 +161,15 @@ public sealed interface Expr {
                 || operands().stream().anyMatch(Expr::makesChoice);
     }
 
+    /** An IN within the value of another. Whoever compares a copy of that value with each candidate multiplies them. */
+    default boolean nestsIn() {
+        return this instanceof In in && hasIn(in.input());
+    }
+
+    private static boolean hasIn(Expr expr) {
+        return expr instanceof In || expr.operands().stream().anyMatch(Expr::hasIn);
+    }
+
     /** Whether every task would get the same value from the same row. */
     default boolean isSameInEveryTask() {
         return !(this instanceof TaskIndex)

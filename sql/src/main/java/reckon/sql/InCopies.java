@@ -4,12 +4,14 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Unless all candidates of an IN are constant, DuckDB's optimiser compares a copy of the value with each. It runs on the
+ * Unless an IN has many candidates, all constant, DuckDB's optimiser compares a copy of the value with each. It runs on the
  * leader and the workers, beyond the limits of binding, so those copies are counted in the bound plan.
  *
  * @param copied how many of the terms are such copies
  */
 record InCopies(double terms, double copied, boolean readsColumn) {
+    private static final int FEW = 4;
+
     static InCopies of(JsonNode node) {
         String type = Nodes.type(node);
         boolean isIn = type.equals("COMPARE_IN") || type.equals("COMPARE_NOT_IN");
@@ -18,7 +20,7 @@ record InCopies(double terms, double copied, boolean readsColumn) {
                 .filter(JsonNode::isContainer)
                 .map(InCopies::of)
                 .toList();
-        double copies = isIn && parts.stream().skip(1).anyMatch(InCopies::readsColumn)
+        double copies = isIn && (parts.size() - 1 <= FEW || parts.stream().skip(1).anyMatch(InCopies::readsColumn))
                 ? (parts.size() - 2) * parts.getFirst().terms()
                 : 0;
         InCopies own = new InCopies((node.has("expression_class") ? 1 : 0) + copies, copies, type.endsWith("_REF"));

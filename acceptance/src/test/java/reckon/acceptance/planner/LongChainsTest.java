@@ -115,6 +115,15 @@ class LongChainsTest {
                 .hasMessageContaining("grows too large");
     }
 
+    /** Only 1, 2 and 3 stay 1 in every view: three rows each for the first 97, the next 97 and the last 6. */
+    @Test
+    void aChainOfViewsThatEachTestTheLastOnesValueWithInRuns() {
+        String sql = START + repeat(30, "CREATE VIEW s%2$d AS SELECT (v IN (1, 2, 3))::INT AS v FROM s%1$d;")
+                + "CREATE TABLE o AS SELECT count(*) FROM s30 WHERE v > 0";
+        Path output = engine.run(sql, InProcess.OPTIONS).output();
+        assertThat(RunningCluster.rows("FROM '" + output + "/o/*.parquet'")).containsExactly("9");
+    }
+
     @Test
     void columnsNamedLikeAliasesAndArgumentsThatAreUsedOnceDoNotGrow() {
         String months = "CREATE VIEW months AS SELECT v AS m0" + repeat(30, ", v AS m%2$d") + " FROM s0;";
