@@ -28,14 +28,14 @@ Measured with `reckon explain` on four busy cores, once each.
 | 30 nested `CASE x`, a constant of 4 GB | | Refused in 3 to 5 s |
 | 30 nested macros, 30 doubling aliases, 26 levels of `*, *` | | Refused in 16 to 26 s |
 
-So our first limit refused what had worked, and it became 1.5 GiB and 4 KiB a character. A higher one makes each refusal slower, so a short pipeline also has 20 s of processor time a statement.
+So our first limit refused what had worked, and it became 1.5 GiB and 4 KiB a character. That [still did](bug-modest-statements-are-refused-for-memory.md), and it is now 3 GiB a statement.
 In 614 bindings of the SQL, planner and random tests, the child's pipeline was equal to the one bound in place.
 
 ## What it costs
 
 - Each coordinator has one more process of about 230 MB, part of it shared, and up to five for a minute after a burst.
 - A coordinator's start and a local `explain` take about a second more of processor time.
-- Doubling macros and aliases were refused at once. That now takes up to 20 s of processor time.
+- Doubling macros and aliases were refused at once. That now takes up to 30 s of processor time.
 - `reckon reference` binds in its own process as before, and has lost the count of nested `CASE`.
 - On other systems than Linux only the time and the heap are limited.
 - Planning is still the leader's. Many large cubes are bounded there only by what their binding may take, and by the size of its result.

@@ -78,8 +78,9 @@ class StandstillTest {
                     ? new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown")
                     : null;
         };
-        night.simulation.submit(night.plan, true);
+        var doomed = night.simulation.submit(night.plan, true);
 
         assertThat(night.simulation.finish(4_500)).isTrue();
+        assertThat(doomed.failures).singleElement().asString().contains("gave up after an hour");
     }
 }

@@ -20,9 +20,10 @@ record InCopies(double terms, double copied, boolean readsColumn) {
                 .filter(JsonNode::isContainer)
                 .map(InCopies::of)
                 .toList();
-        double copies = isIn && (parts.size() - 1 <= FEW || parts.stream().skip(1).anyMatch(InCopies::readsColumn))
-                ? (parts.size() - 2) * parts.getFirst().terms()
-                : 0;
+        double copies =
+                isIn && (parts.size() - 1 <= FEW || parts.stream().skip(1).anyMatch(InCopies::readsColumn))
+                        ? (parts.size() - 2) * parts.getFirst().terms()
+                        : 0;
         InCopies own = new InCopies((node.has("expression_class") ? 1 : 0) + copies, copies, type.endsWith("_REF"));
         return parts.stream().reduce(own, InCopies::plus);
     }

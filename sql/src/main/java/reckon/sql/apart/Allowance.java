@@ -5,7 +5,7 @@ import reckon.sql.script.Limits;
 /**
  * What binding one pipeline may take. None of it depends on how busy the machine is.
  *
- * @param memoryBytes by how much the process may grow
+ * @param memoryBytes by how much the process may grow for one statement
  * @param statementSeconds of processor time
  * @param resultBytes of the bound pipeline, which the parent has to plan
  */

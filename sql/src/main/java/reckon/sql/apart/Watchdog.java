@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Ends its own process once that has taken more than it may. The status says what. */
@@ -19,10 +22,22 @@ final class Watchdog {
     static final int RESULT_TOO_LARGE = 5;
 
     private static final long LOOK_MILLIS = 20;
+    private static final long GARBAGE_BYTES = 128L << 20;
 
+    /** A whole pipeline may take so many times what one statement may. */
+    private static final int STATEMENTS_IN_MEMORY = 2;
+
+    /** Other threads collect garbage and work for other statements, so their time counts only beyond this multiple. */
+    private static final int TIMES_IN_ALL_THREADS = 8;
+
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private @Nullable Allowance allowance;
-    private long bytesBefore;
-    private Duration timeBefore = Duration.ZERO;
+    private long binderId;
+    private long jobBytes;
+    private long liveBytes;
+    private Use statement = new Use(0, 0, 0);
+
+    private record Use(long bytes, long binderNanos, long processNanos) {}
 
     Watchdog() {
         Thread.ofPlatform().name("watchdog").daemon().start(this::watch);
@@ -30,13 +45,35 @@ final class Watchdog {
 
     synchronized void begin(Allowance given) {
         allowance = given;
-        bytesBefore = residentBytes(ProcessHandle.current());
         beginStatement();
+        jobBytes = statement.bytes();
         notifyAll();
     }
 
+    /** On the thread that binds it. */
     synchronized void beginStatement() {
-        timeBefore = processorTime();
+        binderId = Thread.currentThread().threadId();
+        collectGarbage();
+        statement = use();
+    }
+
+    /** The collector would rather let the heap grow, and the pipeline would be judged by its garbage. */
+    private void collectGarbage() {
+        if (heapBytes() > 2 * liveBytes + GARBAGE_BYTES) {
+            System.gc();
+            liveBytes = heapBytes();
+        }
+    }
+
+    private static long heapBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
+    private Use use() {
+        return new Use(
+                residentBytes(ProcessHandle.current()),
+                threads.getThreadCpuTime(binderId),
+                processorTime().toNanos());
     }
 
     synchronized void end() {
@@ -50,10 +87,14 @@ final class Watchdog {
                 if (allowance == null) {
                     continue;
                 }
-                if (residentBytes(ProcessHandle.current()) - bytesBefore > allowance.memoryBytes()) {
+                Use now = use();
+                if (now.bytes() - statement.bytes() > allowance.memoryBytes()
+                        || now.bytes() - jobBytes > STATEMENTS_IN_MEMORY * allowance.memoryBytes()) {
                     exit(OUT_OF_MEMORY);
                 }
-                if (processorTime().minus(timeBefore).toSeconds() >= allowance.statementSeconds()) {
+                long mostNanos = TimeUnit.SECONDS.toNanos(allowance.statementSeconds());
+                if (now.binderNanos() - statement.binderNanos() > mostNanos
+                        || now.processNanos() - statement.processNanos() > TIMES_IN_ALL_THREADS * mostNanos) {
                     exit(OUT_OF_TIME);
                 }
             }

@@ -25,13 +25,13 @@ public final class Limits {
     /** That the optimiser would add to a statement. */
     public static final int COPIED_TERMS = 250_000;
 
-    /** By how much the process that binds a pipeline may grow. */
-    public static final long BINDING_BYTES = 1_536L << 20;
+    /** By how much the process that binds a pipeline may grow for one statement. */
+    public static final long BINDING_BYTES = 3L << 30;
 
     public static final long BINDING_BYTES_PER_CHARACTER = 4_096;
 
     /** Of that process's processor time, for each statement. A long pipeline gets more of both. */
-    public static final int BINDING_SECONDS = 20;
+    public static final int BINDING_SECONDS = 30;
 
     public static final int CHARACTERS_PER_BINDING_SECOND = 1_000;
 

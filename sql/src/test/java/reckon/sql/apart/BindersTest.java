@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,11 +42,15 @@ class BindersTest {
             CREATE UNIQUE INDEX once ON o (depot, v);
             """;
 
-    private static final String STARS =
-            "CREATE TABLE o AS SELECT count(*) FROM " + nested("(SELECT *, * FROM %s)", "range(3)");
+    private static final String TWICE = "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b;";
+    private static final String STARS = stars(30);
 
-    private static String nested(String form, String core) {
-        return Stream.iterate(core, form::formatted).skip(30).findFirst().orElseThrow();
+    private static String stars(int depth) {
+        return "CREATE TABLE o AS SELECT count(*) FROM " + nested("(SELECT *, * FROM %s)", "range(3)", depth);
+    }
+
+    private static String nested(String form, String core, int depth) {
+        return Stream.iterate(core, form::formatted).skip(depth).findFirst().orElseThrow();
     }
 
     private static String selecting(String items) {
@@ -72,24 +77,46 @@ class BindersTest {
                 .hasMessageContainingAll(words);
     }
 
-    static Stream<String> swelling() {
-        return Stream.of(
-                STARS,
-                "CREATE MACRO twice(x) AS x, (a, b) AS a + a + b;" + selecting(nested("twice(%s, 1)", "v") + " AS w"),
-                selecting(nested("nullif(%s, 1)", "v") + " AS w"),
-                selecting(nested("CASE %s WHEN 1 THEN 1 WHEN 2 THEN 3 END", "v") + " AS w"),
-                selecting(IntStream.range(0, 30)
-                        .mapToObj(n -> ", v%1$d + v%1$d AS v%2$d".formatted(n, n + 1))
-                        .collect(Collectors.joining("", "v AS v0", ""))));
+    private static String steps(int times, String step) {
+        return IntStream.range(0, times).mapToObj(n -> step.formatted(n, n + 1)).collect(Collectors.joining());
     }
 
-    /** With a small allowance, since filling the real one takes up to half a minute. */
+    /** Each by its depth. */
+    static Stream<IntFunction<String>> swelling() {
+        Stream<IntFunction<String>> nests = Stream.of(
+                        "twice(%s, 1)",
+                        "twice(b := 1, a := %s)", "nullif(%s, 1)", "CASE %s WHEN 1 THEN 1 WHEN 2 THEN 3 END")
+                .map(form -> depth -> TWICE + selecting(nested(form, "v", depth) + " AS w"));
+        Stream<IntFunction<String>> others = Stream.of(
+                BindersTest::stars,
+                depth -> selecting("v AS v0" + steps(depth, ", v%1$d + v%1$d AS v%2$d")),
+                depth -> TWICE + selecting("v AS v0" + steps(depth, ", v%1$d.twice(1) AS v%2$d")),
+                depth -> "CREATE MACRO m0(x) AS x + x;"
+                        + steps(Math.min(depth / 3, 5), "CREATE MACRO m%2$d(x) AS m%1$d(m%1$d(x));")
+                        + selecting("m" + Math.min(depth / 3, 5) + "(v) AS w"));
+        return Stream.concat(nests, others);
+    }
+
+    /** With a small allowance, since using up the real one takes 30 s each. */
     @ParameterizedTest
     @MethodSource("swelling")
     @EnabledOnOs(OS.LINUX)
-    void aShortStatementThatSwellsIsRefused(String sql) {
-        assertAnOrdinaryOneIsBound();
-        assertRefused(new Binders(_ -> new Allowance(100 << 20, 60, 1 << 20)), sql, "100 MiB");
+    void aShortStatementThatSwellsIsRefusedOnlyIfItIsDeep(IntFunction<String> form) {
+        assertThat(bind(Binders.SHARED, form.apply(6), BindersTest::source).steps())
+                .isNotEmpty();
+        assertRefused(new Binders(_ -> new Allowance(100 << 20, 60, 1 << 20)), form.apply(30), "100 MiB");
+    }
+
+    @Test
+    void theRealAllowanceTellsTheOverloadThatSwellsFromTheOther() {
+        String start = "v AS v0";
+        assertThat(bind(
+                                Binders.SHARED,
+                                TWICE + selecting(start + steps(30, ", v%1$d.twice() AS v%2$d")),
+                                BindersTest::source)
+                        .steps())
+                .isNotEmpty();
+        assertRefused(Binders.SHARED, TWICE + selecting(start + steps(30, ", v%1$d.twice(1) AS v%2$d")), "p.sql:1:");
     }
 
     @Test
@@ -99,7 +126,19 @@ class BindersTest {
         assertThat(bind(Binders.SHARED, sql.formatted(2_000_000), BindersTest::source)
                         .steps())
                 .isNotEmpty();
-        assertRefused(Binders.SHARED, sql.formatted(900_000_000), "p.sql:2:", "1536 MiB");
+        assertRefused(Binders.SHARED, sql.formatted(900_000_000), "p.sql:2:", "3072 MiB");
+    }
+
+    /** Together they leave more garbage than the whole allowance. */
+    @Test
+    void manyModestStatementsDoNotAddUp() {
+        String wide = "CREATE VIEW wide AS SELECT v" + steps(200, ", v::VARCHAR AS w%d") + " FROM 'a.parquet';";
+        String tables = steps(
+                40,
+                "CREATE TABLE t%1$d AS SELECT round(coalesce(nullif(trim(COLUMNS('w.*')), '')::DECIMAL(18, 4), 0) * 1.19, 2)"
+                        + " FROM wide WHERE v = %1$d;");
+        Binders binders = new Binders(_ -> new Allowance(400 << 20, 60, 1 << 30));
+        assertThat(bind(binders, wide + tables, BindersTest::source).steps()).hasSizeGreaterThan(40);
     }
 
     @Test
