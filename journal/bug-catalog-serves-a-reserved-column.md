@@ -1,8 +1,9 @@
-# The catalog served a column that Iceberg reserves
+# Spark fails on a served column that Iceberg reserves
+
+This is open.
 
 - **Found by** an independent tester (a model).
-- **How it showed.** With `filename AS _file`, Spark's `SELECT *` failed, and `status` listed no refusal.
-- **Cause.** `Fields` refused only `run_key`.
-- **Fix.** It also refuses the names in the library's `MetadataColumns`. A struct's field may still have one.
-- **Cost.** pyiceberg could read such a table, and is now refused too.
-- **Tests.** `NamespacesTest.refusesAColumnThatIcebergReservesButNoSuchField`, and two rows of `ServedTypesCases` with both readers.
+- **How it shows.** With `filename AS _file`, Spark's `SELECT *` fails, and `status` lists no refusal.
+- **Cause.** Iceberg's Spark reader keeps seven names for its own columns.
+- **What lost.** The catalog refused such tables. Another tester showed that this stops pyiceberg, which reads them rightly, until every night is replaced. Spark gave an error and no wrong row for each of the names, so the refusal was undone.
+- **Test.** `ServedNightsCases.sparkReadsAColumnThatIcebergReserves` is expected to fail.

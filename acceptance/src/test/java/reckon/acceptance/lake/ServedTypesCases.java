@@ -86,7 +86,6 @@ abstract class ServedTypesCases {
             new Change("1 AS a", "2 AS a, 3 AS v", "v IS NULL"),
             new Change("1 AS a, 3 AS v", "2 AS a", "v = 3"),
             new Change("1 AS a, 2 AS v", "1 AS v, 2 AS a", "v = 2"),
-            new Change("1 AS v, 2 AS _FILE", "2 AS v", "v = 1"),
             new Change("1 AS V", "2 AS v", "v = 1"),
             new Change("(-1)::TINYINT AS v", "4294967296 AS v", "v < 4294967295"),
             new Change("1.25::DECIMAL(4,2) AS v", "1e30::DECIMAL(38,2) AS v", "v = 1.25"),
@@ -110,7 +109,6 @@ abstract class ServedTypesCases {
             new Refused("0.1::FLOAT AS v", "0.5::DOUBLE AS v", "Cast it to DOUBLE"),
             new Refused("1 AS v", "1 AS v, {'Δ': 1, 'δ': 2} AS s", "only in case"),
             new Refused("[1] AS v", "1 AS v", "Cast it to INTEGER[]"),
-            new Refused("1 AS v", "'a.csv' AS _file", "Iceberg reserves"),
             new Refused("1 AS v", "1 AS Run_Key", "Rename it"));
 
     private static Map<String, Map<String, String>> files;

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.mapping.MappedField;
@@ -98,15 +97,6 @@ final class Fields {
                     .anyMatch(column -> History.fold(column.name).equals(RUN_KEY.name()))) {
                 throw RefusedTable.of(
                         RUN_KEY.name(), row.run, "has the name of the column that the catalog adds", "Rename it");
-            }
-            for (Use column : childrenOf(row)) {
-                if (MetadataColumns.isMetadataColumn(column.name)) {
-                    throw RefusedTable.of(
-                            column.name,
-                            row.run,
-                            "has a name that Iceberg reserves, on which Spark fails",
-                            "Rename it");
-                }
             }
         }
         try {

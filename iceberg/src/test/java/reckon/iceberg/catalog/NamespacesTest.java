@@ -106,17 +106,6 @@ class NamespacesTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"_file", "_pos", "_deleted", "_spec_id", "_partition", "_row_id", "_last_updated_sequence_number"
-            })
-    void refusesAColumnThatIcebergReservesButNoSuchField(String name) {
-        publish("night-1", "{'%1$s': 1} AS v, 2 AS my%1$s".formatted(name));
-        books.publish(warehouse, "night-2", "1 AS " + name);
-        assertThat(namespaces.refresh().getFirst().refused().get("t"))
-                .contains("column " + name, "night-2", "Rename it");
-    }
-
     @Test
     void refusesMillisecondsWithinAColumnAndNamesTheField() {
         Map.of(
