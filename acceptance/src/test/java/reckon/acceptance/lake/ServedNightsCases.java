@@ -1,14 +1,14 @@
 package reckon.acceptance.lake;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -98,18 +98,22 @@ abstract class ServedNightsCases {
 
     @Test
     void sparkReadsAColumnThatIcebergReserves() {
-        List<String> names = List.of("_file", "_pos", "_deleted", "_spec_id", "_partition", "_row_id", "_last_updated_sequence_number");
+        List<String> names = List.of(
+                "_file", "_pos", "_deleted", "_spec_id", "_partition", "_row_id", "_last_updated_sequence_number");
         LAKE.folder.publish("reserved", "CREATE TABLE t AS SELECT 1 AS n, 7 AS " + String.join(", 7 AS ", names));
         LAKE.folder.call("namespace", "create", "reserved", "reserved").expect(0);
         assertThat(readers.spark("SELECT n FROM folder.reserved.t")).containsExactly("{\"n\": 1}");
         String row = readers.pyiceberg("folder", "reserved.t", "true").getFirst();
         for (String name : names) {
             assertThat(row).contains('"' + name + "\": 7");
-            for (String query : List.of("SELECT %s - 6 AS n FROM folder.reserved.t", "SELECT n FROM folder.reserved.t WHERE %s = 7")) {
+            for (String query : List.of(
+                    "SELECT %s - 6 AS n FROM folder.reserved.t", "SELECT n FROM folder.reserved.t WHERE %s = 7")) {
                 List<String> rows = new ArrayList<>();
                 Throwable failure = catchThrowable(() -> rows.addAll(readers.spark(query.formatted(name))));
-                assertThat(failure == null ? rows.toString() : failure.getMessage()).containsAnyOf("[{\"n\": 1}]", "names reserved", "multiple fields for name");
-                ExpectedToFail.because("Spark refuses " + name, () -> assertThat(failure).isNull());
+                assertThat(failure == null ? rows.toString() : failure.getMessage())
+                        .containsAnyOf("[{\"n\": 1}]", "names reserved", "multiple fields for name");
+                ExpectedToFail.because(
+                        "Spark refuses " + name, () -> assertThat(failure).isNull());
             }
         }
     }
