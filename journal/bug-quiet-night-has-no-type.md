@@ -6,7 +6,7 @@
 
 **Cause.** Such a column takes the other files' type, and those lay in folders that were ruled out.
 
-**Fix.** If the chosen files give a column that is read no type, the footers of all folders lend it one. Unreadable files are passed over.
+**Fix.** If the chosen files give a column that is read no type, the footers of all folders lend it one, if they agree. Unreadable files are passed over.
 
 **Test.** `FolderPruningTest.aColumnWithoutATypeTonightHasThatOfOtherFolders`.
 

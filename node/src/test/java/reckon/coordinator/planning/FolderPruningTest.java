@@ -172,6 +172,15 @@ class FolderPruningTest {
     }
 
     @Test
+    void foldersThatDisagreeLendNoType() throws IOException, SQLException {
+        write("n/p=1", "a", "0::DECIMAL(12, 2) AS discount");
+        write("n/p=2", "b", "0::DOUBLE AS discount");
+        write("n/p=3", "c", "1::DOUBLE AS discount");
+        write("n/p=4", "quiet", "0 AS discount LIMIT 0");
+        assertThat(pinned("FROM read_parquet('e/n/*/*.parquet') WHERE p = 4").fields().getFirst().type()).isEqualTo(Type.INTEGER);
+    }
+
+    @Test
     void anIdleDepotsHeaderKeepsItsKeyText() throws IOException {
         for (var depot : Map.of("7", "id\n1\n", "007", "id\n").entrySet()) {
             Files.writeString(

@@ -192,12 +192,10 @@ final class SharedFields {
             SharedFields own = columns.get(key);
             if (own == null ? !anyRows : own.lacksType()) {
                 List<Type> stated = own == null ? List.of() : List.copyOf(own.votes.keySet());
-                for (Layout.Field field : lent.of(key)) {
-                    if (stated.stream().allMatch(type -> Widening.fits(type, field.type(), false))) {
-                        columns.computeIfAbsent(key, _ -> new SharedFields(field))
-                                .votes
-                                .merge(field.type(), field.votes(), Integer::sum);
-                    }
+                List<Layout.Field> others = lent.of(key);
+                List<Type> all = Lists.distinct(Lists.join(stated, Lists.map(others, Layout.Field::type)));
+                if (all.size() < 2 || Widening.common(all, false).isPresent()) {
+                    others.forEach(field -> columns.computeIfAbsent(key, _ -> new SharedFields(field)).votes.put(field.type(), 1));
                 }
             }
         }
