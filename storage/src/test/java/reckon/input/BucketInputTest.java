@@ -348,6 +348,17 @@ class BucketInputTest extends InputFixture {
         assertThat(differenceFrom(opaque)).contains(IN_DOUBT);
     }
 
+    @Test
+    void anObjectOfWhichEveryValueWasReadNeedsNoETag() throws Exception {
+        upload(input.copy("SELECT i, 'dock ' || i % 50 AS t FROM range(20000) t(i)", "a.parquet"));
+        Source source = pin(Input.spec("a.parquet"));
+        Scanner scanner = scanner(source, "i", "t");
+        assertThat(Input.rows(scanner)).hasSize(20_000);
+        var read = new InputRecord.File("a.parquet", source.files().getFirst().bytes(), "opaque", scanner.scanned(0).reads());
+        putInParts(Files.readAllBytes(input.root.resolve("a.parquet")), 1, 5 << 20);
+        assertThat(differenceFrom(new InputRecord(root.toString(), List.of(read)))).isEmpty();
+    }
+
     private byte[] largeFile(int rows) throws Exception {
         return Files.readAllBytes(input.copy(
                 "SELECT i, md5(i::VARCHAR) AS t FROM range(" + rows + ") t(i)",

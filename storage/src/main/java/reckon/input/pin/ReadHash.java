@@ -62,9 +62,13 @@ public final class ReadHash {
 
     /** Whether they have every byte of another read. */
     public static boolean cover(List<FileRead> reads, FileRead other) {
+        return cover(reads, rangesOf(other));
+    }
+
+    public static boolean cover(List<FileRead> reads, List<ByteRange> wanted) {
         List<ByteRange> ranges =
                 reads.stream().flatMap(read -> rangesOf(read).stream()).toList();
-        return rangesOf(other).stream().allMatch(range -> range.without(ranges).isEmpty());
+        return wanted.stream().allMatch(range -> range.without(ranges).isEmpty());
     }
 
     private static List<ByteRange> rangesOf(FileRead read) {

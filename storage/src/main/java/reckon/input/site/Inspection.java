@@ -1,5 +1,7 @@
 package reckon.input.site;
 
+import reckon.parquet.MalformedParquetException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -201,7 +203,19 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             return ETags.Verdict.SAME;
         }
         try (OpenFile file = store.open(entry)) {
-            return ETags.compare(wanted.version(), wanted.reads(), entry.version(), file);
+            return coverEveryValue(wanted.reads(), file) ? ETags.Verdict.SAME : ETags.compare(wanted.version(), wanted.reads(), entry.version(), file);
+        }
+    }
+
+    /** Even a scan of all that a Parquet file holds leaves out its first bytes, Bloom filters and indexes. */
+    private static boolean coverEveryValue(List<FileRead> reads, OpenFile file) {
+        try {
+            byte[] end = Footer.bytesOf(file);
+            List<ByteRange> ranges = new ArrayList<>(List.of(new ByteRange(file.size() - end.length, file.size())));
+            Footer.parse(end, Integer.MAX_VALUE).groups().forEach(group -> group.chunks().forEach(chunk -> ranges.add(chunk.range())));
+            return ReadHash.cover(reads, ranges);
+        } catch (MalformedParquetException otherFormat) {
+            return false;
         }
     }
 }
