@@ -6,6 +6,8 @@
 
 **Cause.** The doubt is about the file, but was raised as a misfit of each row. The same held for a column of dates such as `01/04/2027` without a day above 12.
 
-**Fix.** Both fail the run and name the option, as they do without `store_rejects`. One such date among ISO dates stays a reject.
+**Fix.** Both fail the run and name the option, as they do without `store_rejects`. Each value is judged by itself.
 
-**Tests.** `CsvDoubtsTest.aValueWithTwoMeaningsIsNoReject` and `aStrayValueOfAnotherSpellingStaysAReject`.
+**Tests.** `CsvDoubtsTest.aValueWithTwoMeaningsIsNoReject` and the two below it.
+
+**Cost.** One stray `01/05/2027` among ISO dates stops the night, until `dateformat` says that it is a bad row.

@@ -354,9 +354,14 @@ class BucketInputTest extends InputFixture {
         Source source = pin(Input.spec("a.parquet"));
         Scanner scanner = scanner(source, "i", "t");
         assertThat(Input.rows(scanner)).hasSize(20_000);
-        var read = new InputRecord.File("a.parquet", source.files().getFirst().bytes(), "opaque", scanner.scanned(0).reads());
+        var read = new InputRecord.File(
+                "a.parquet",
+                source.files().getFirst().bytes(),
+                "opaque",
+                scanner.scanned(0).reads());
         putInParts(Files.readAllBytes(input.root.resolve("a.parquet")), 1, 5 << 20);
-        assertThat(differenceFrom(new InputRecord(root.toString(), List.of(read)))).isEmpty();
+        assertThat(differenceFrom(new InputRecord(root.toString(), List.of(read))))
+                .isEmpty();
     }
 
     private byte[] largeFile(int rows) throws Exception {

@@ -106,9 +106,17 @@ class CsvDoubtsTest extends InputFixture {
     }
 
     @Test
-    void aStrayValueOfAnotherSpellingStaysAReject() throws IOException {
-        assertThat(read("id,v\n1,2027-01-04\n2,01/05/2027\n3,2027-01-13\n", DATES))
-                .containsExactly(january(4), january(13));
+    void aDateOfOpenOrderIsNoRejectWhereverItStands() throws IOException {
+        String text = "id,v\n1,2027-01-04\n" + "2,\n".repeat(20_000) + "3,01/05/2027\n";
+        assertFails(DATA, () -> read(text, DATES), "dateformat");
+        assertThat(read(text, "types", "{v: 'DATE'}", "store_rejects", "true", "dateformat", "'%Y-%m-%d'"))
+                .hasSize(20_001);
+    }
+
+    @Test
+    void aValueWithoutAMeaningStaysAReject() throws IOException {
+        assertThat(read("id,v\n1,2027-01-04\n2,00/00/0000\n3,31/02/2027\n", DATES))
+                .containsExactly(january(4));
         assertThat(read("id;v\n1;7.50\n2;1.255\n3;8.00\n", "types", "{v: 'DECIMAL(9,2)'}", "store_rejects", "true"))
                 .hasSize(2);
     }

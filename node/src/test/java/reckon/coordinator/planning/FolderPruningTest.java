@@ -177,7 +177,11 @@ class FolderPruningTest {
         write("n/p=2", "b", "0::DOUBLE AS discount");
         write("n/p=3", "c", "1::DOUBLE AS discount");
         write("n/p=4", "quiet", "0 AS discount LIMIT 0");
-        assertThat(pinned("FROM read_parquet('e/n/*/*.parquet') WHERE p = 4").fields().getFirst().type()).isEqualTo(Type.INTEGER);
+        assertThat(pinned("FROM read_parquet('e/n/*/*.parquet') WHERE p = 4")
+                        .fields()
+                        .getFirst()
+                        .type())
+                .isEqualTo(Type.INTEGER);
     }
 
     @Test

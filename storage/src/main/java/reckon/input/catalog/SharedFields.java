@@ -195,7 +195,9 @@ final class SharedFields {
                 List<Layout.Field> others = lent.of(key);
                 List<Type> all = Lists.distinct(Lists.join(stated, Lists.map(others, Layout.Field::type)));
                 if (all.size() < 2 || Widening.common(all, false).isPresent()) {
-                    others.forEach(field -> columns.computeIfAbsent(key, _ -> new SharedFields(field)).votes.put(field.type(), 1));
+                    others.forEach(field -> columns.computeIfAbsent(key, _ -> new SharedFields(field))
+                            .votes
+                            .put(field.type(), 1));
                 }
             }
         }

@@ -65,7 +65,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces, long glimpse
         IntFunction<PointDoubt> doubts = new PointEvidence(dialect, head, records, options).doubts();
         List<CsvColumn> columns = new ArrayList<>();
         for (CsvColumn column : dialect.columns()) {
-            DayOrder order = DayOrder.ofColumn(records.texts(columns.size()).toList());
+            DayOrder order = DayOrder.shownBy(records.texts(columns.size()).iterator());
             columns.add(column.with(null, column.spelling().with(order, doubts.apply(columns.size()))));
         }
         return dialect.with(columns);

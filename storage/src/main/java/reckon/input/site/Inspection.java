@@ -1,6 +1,5 @@
 package reckon.input.site;
 
-import reckon.parquet.MalformedParquetException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +22,7 @@ import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Footer;
+import reckon.parquet.MalformedParquetException;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.night.FileRead;
@@ -203,7 +203,9 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             return ETags.Verdict.SAME;
         }
         try (OpenFile file = store.open(entry)) {
-            return coverEveryValue(wanted.reads(), file) ? ETags.Verdict.SAME : ETags.compare(wanted.version(), wanted.reads(), entry.version(), file);
+            return coverEveryValue(wanted.reads(), file)
+                    ? ETags.Verdict.SAME
+                    : ETags.compare(wanted.version(), wanted.reads(), entry.version(), file);
         }
     }
 
@@ -212,7 +214,9 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         try {
             byte[] end = Footer.bytesOf(file);
             List<ByteRange> ranges = new ArrayList<>(List.of(new ByteRange(file.size() - end.length, file.size())));
-            Footer.parse(end, Integer.MAX_VALUE).groups().forEach(group -> group.chunks().forEach(chunk -> ranges.add(chunk.range())));
+            Footer.parse(end, Integer.MAX_VALUE)
+                    .groups()
+                    .forEach(group -> group.chunks().forEach(chunk -> ranges.add(chunk.range())));
             return ReadHash.cover(reads, ranges);
         } catch (MalformedParquetException otherFormat) {
             return false;

@@ -2,7 +2,6 @@ package reckon.input.text;
 
 import java.time.YearMonth;
 import java.util.Iterator;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -11,19 +10,15 @@ public enum DayOrder {
     UNKNOWN,
     DAY_FIRST,
     MONTH_FIRST,
-    /** The dates of a column fit both orders, or some fit each, so none can be trusted. */
+    /** Some dates show one order and some the other, so none can be trusted. */
     BOTH;
 
+    private static final Pattern OPEN = Pattern.compile(" *(0?[1-9]|1[0-2])([-/])(0?[1-9]|1[0-2])\\2\\d{4}([ T].*)?");
     private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)([-/.])(\\d\\d?)\\2(\\d{4})([ T].*)?");
 
-    /** The order in which a column is read. If it is mostly such dates and none shows the order, they may be in either. */
-    public static DayOrder ofColumn(List<String> texts) {
-        Matcher date = YEAR_LAST.matcher("");
-        List<String> dates = texts.stream()
-                .filter(text -> date.reset(text).matches() && !hasDots(date))
-                .toList();
-        DayOrder shown = shownBy(dates.iterator());
-        return shown == UNKNOWN && !dates.isEmpty() && 2 * dates.size() >= texts.size() ? BOTH : shown;
+    /** Whether it is a date in either order. */
+    static boolean isOpen(String text) {
+        return OPEN.matcher(text).matches();
     }
 
     /** What the valid dates with a day above 12 show. */

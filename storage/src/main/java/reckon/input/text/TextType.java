@@ -78,7 +78,7 @@ public final class TextType {
 
     /** Whether a text that does not fit may be sound, or shows that others of its column may have been misread. */
     public boolean castsDoubtOnOthers(String text) {
-        return hasDate() ? TimeText.contradictsOrder(type, spelling, text) : hasDoubtfulPoint(text);
+        return hasDate() ? TimeText.putsOrderInDoubt(type, spelling, text) : hasDoubtfulPoint(text);
     }
 
     private boolean hasDoubtfulPoint(String text) {

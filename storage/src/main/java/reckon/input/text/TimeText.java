@@ -52,9 +52,10 @@ final class TimeText {
         return TimeFormats.readsIso(format(type, spelling), spelling);
     }
 
-    static boolean contradictsOrder(Type type, Spelling spelling, String text) {
+    static boolean putsOrderInDoubt(Type type, Spelling spelling, String text) {
         return format(type, spelling).isEmpty()
-                && (spelling.order().isContradictedBy(text)
+                && ((spelling.order() == DayOrder.UNKNOWN && DayOrder.isOpen(text))
+                        || spelling.order().isContradictedBy(text)
                         || TimeFormats.declaredOrder(spelling).isContradictedBy(text));
     }
 
