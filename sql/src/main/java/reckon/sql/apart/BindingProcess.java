@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
@@ -62,8 +63,18 @@ final class BindingProcess {
         return Watchdog.residentBytes(process.toHandle()) > MOST_IDLE_BYTES;
     }
 
-    /** Returns its status, which is its own if it was ending anyway. */
+    void kill() {
+        process.destroyForcibly();
+    }
+
+    /** Returns its status, which is its own if it was ending anyway. {@link Process#onExit} would need the common pool. */
     int end() {
-        return process.destroyForcibly().onExit().join().exitValue();
+        kill();
+        try {
+            return process.waitFor();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("planning was interrupted");
+        }
     }
 }

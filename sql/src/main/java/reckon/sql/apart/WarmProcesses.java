@@ -53,7 +53,7 @@ final class WarmProcesses {
     }
 
     void end(BindingProcess process) {
-        var _ = process.end();
+        process.kill();
         release();
     }
 
@@ -64,7 +64,7 @@ final class WarmProcesses {
 
     private synchronized void retire(Idle spare) {
         if (idle.size() + busy > 1 && idle.remove(spare)) {
-            var _ = spare.process().end();
+            spare.process().kill();
         }
     }
 }

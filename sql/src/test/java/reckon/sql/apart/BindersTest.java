@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -183,6 +186,26 @@ class BindersTest {
             return source(spec);
         });
         assertThat(bound).isEqualTo(Binder.bind("p.sql", ORDINARY, SETTINGS, BindersTest::source));
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aProcessIsEndedThoughTheCommonPoolIsTaken() throws InterruptedException {
+        int threads = 4 * ForkJoinPool.getCommonPoolParallelism() + 64;
+        CountDownLatch taken = new CountDownLatch(1);
+        Semaphore free = new Semaphore(0);
+        try {
+            for (int thread = 0; thread < threads; thread++) {
+                ForkJoinPool.commonPool().execute(() -> {
+                    taken.countDown();
+                    free.acquireUninterruptibly();
+                });
+            }
+            taken.await();
+            assertThat(new BindingProcess().end()).isGreaterThan(ChildJvm.SIGNALLED);
+        } finally {
+            free.release(threads);
+        }
     }
 
     @Test
