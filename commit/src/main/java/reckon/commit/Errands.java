@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import reckon.commit.Later.Done;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
+import reckon.ledger.Run;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.index.Amendment;
@@ -68,8 +69,15 @@ public final class Errands {
                         giveUpMillis, e -> e.kind() != ReckonException.Kind.DISK_FULL, custody::requireWritable));
     }
 
+    /** What lies in the way of an admitted run only holds it up, so it is no mistake of a repeat. */
     private Later<Done> lookAtPlaceOf(String key) {
-        Later<Done> place = term.ask(new Request.CheckPlaceOf(key));
+        boolean isUnderWay = term.read(view -> view.run(key))
+                .filter(run -> run.state().isUndecided() || run.state() == Run.State.COMMITTED)
+                .isPresent();
+        Later<Done> place = term.ask(new Request.CheckPlaceOf(key))
+                .recover(
+                        ReckonException.class,
+                        e -> isUnderWay && e.kind() == ReckonException.Kind.USAGE ? Later.done() : Later.failed(e));
         return custody.verifyWithPlaces()
                 .then(_ -> custody.standing() instanceof Standing.Unseen ? Later.done() : place);
     }

@@ -81,20 +81,28 @@ class CoordinatorFaultsTest extends SharedTrial {
         Caught run = Caught.atProgress(trial, Job.of("unknown", Pipeline.BILLING), 0.1);
         // A file in the place of its folder holds the run between its commit and its publication.
         Path obstacle = Files.createFile(cluster.warehouse().resolve(run.job().key()));
-        run.goOnWithout(List.of());
-        Wait.until("the run is committed", () -> run.submission().state().equals("committed"));
-        faults.wipe(Stream.concat(Stream.of(cluster.leader()), cluster.workers.stream())
-                .toList());
-        Wait.until(
-                "the cancellation is answered",
-                () -> trial.clients
-                        .cancel(run.job().key())
-                        .filter(answer -> answer.state().equals("committed"))
-                        .isPresent());
-        Wait.millis(WATCH_MILLIS);
-        assertThat(run.submission().isDone()).isFalse();
-        Files.delete(obstacle);
-        var _ = run.published();
+        Clients.Submission repeat;
+        try {
+            run.goOnWithout(List.of());
+            Wait.until("the run is committed", () -> run.submission().state().equals("committed"));
+            repeat = trial.submit(run.job());
+            Wait.until(
+                    "a new submission of the key is answered",
+                    () -> repeat.isDone() || repeat.state().equals("committed"));
+            faults.wipe(Stream.concat(Stream.of(cluster.leader()), cluster.workers.stream())
+                    .toList());
+            Wait.until(
+                    "the cancellation is answered",
+                    () -> trial.clients
+                            .cancel(run.job().key())
+                            .filter(answer -> answer.state().equals("committed"))
+                            .isPresent());
+            Wait.millis(WATCH_MILLIS);
+            assertThat(run.submission().isDone()).isFalse();
+        } finally {
+            Files.delete(obstacle);
+        }
+        assertThat(repeat.published().path("run_id")).isEqualTo(run.published().path("run_id"));
     }
 
     @Test

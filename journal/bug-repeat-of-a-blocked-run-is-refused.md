@@ -1,0 +1,13 @@
+# A repeat of a committed run was told to use another key
+
+**Found by** the full CI of 0.13.0, on a machine with a load of 100 to 220.
+
+**How it showed.** `CoordinatorFaultsTest.aCommitWhoseOutcomeIsUnknownSurvivesCancelAndCollection` holds a committed run with a file in the place of its folder, and destroys the leader.
+This time the election took longer than the client's two seconds of patience, so the client submitted the key anew. It got exit 2 with "Move it away, or use another key", though the run
+was committed and would appear as soon as the file was gone. A pipeline without an index that follows this advice is published twice.
+
+**Cause.** Admission checks a key's place for every new ticket, also if the key's run is under way. On a quiet machine the client keeps its ticket, which is answered before that check.
+
+**Fix.** What is in the place refuses only a key without such a run. A repeat attaches, and is told what the run waits for.
+
+**Test.** That test now always submits the key anew while the file is there. It also removes the file if it fails: it had left it, and the class's ten other cases then waited four minutes each.
