@@ -10,9 +10,13 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
@@ -20,6 +24,9 @@ import tools.jackson.databind.JsonNode;
 
 /** No run may take a node from the others. */
 @Timeout(1800)
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("HeavyRunsTest")
+@Order(0)
 class HeavyRunsTest {
     private static final String SMALL = "CREATE TABLE t AS SELECT count(*) AS n FROM range(5)";
 

@@ -12,6 +12,9 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.client.Client;
@@ -19,6 +22,8 @@ import reckon.local.LocalCluster;
 
 /** A submission with time to spare outlasts what may pass. */
 @Timeout(600)
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("PassingFaultsTest")
 class PassingFaultsTest {
     private static final String ONE_ROW = "CREATE TABLE t AS SELECT 1 AS id";
 

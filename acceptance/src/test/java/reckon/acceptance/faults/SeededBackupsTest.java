@@ -12,12 +12,17 @@ import java.util.Random;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.s3.LocalS3;
 
 /** The ledger and the warehouse are lost. The operator follows the runbook with a backup that ran during the last nights. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("SeededBackupsTest")
 class SeededBackupsTest {
     private static final int SEEDS = Integer.getInteger("seeds", 4);
     private static final List<String> NIGHTS = List.of("monday", "tuesday", "wednesday");
