@@ -45,3 +45,6 @@ South's runs billed something else. Whatever refuses the one refuses the other, 
 | `EditedPipelinesTest`, on the ledger alone: 2,200 nights of two pipelines, with edits, switched indexes, refusals, adoptions, skips, `forget`, `void` and a rebuilt ledger | 26edc99c | No day is billed twice or left unbilled, unless a command named its run. |
 | Real clusters of 0.4.0, 0.8.0 and 0.9.0 with three pipelines each, upgraded by the changelog's steps for indexes | 26edc99c | Old rows are refused, and the next nights publish. |
 | The same 26 scripts | 26edc99c | The first 20 hold. Time ran out before the others. |
+| The same 26 scripts | 92d3f726 | All hold. |
+| Real clusters of 0.4.0, 0.8.0 and 0.9.0 with five pipelines each, which cover every row of the changelog's table for indexes | 92d3f726 | Old rows are refused, and the next nights publish. Those of 0.9.0 need no step. |
+| `EditedPipelinesTest` with 600 seeds: 30,000 nights, half of them with separate indexes. The suite runs 84 seeds. | 39afc4bb | No day is billed twice or left unbilled, unless a command named its run. |
