@@ -76,6 +76,23 @@ class KnownInputIssuesTest {
     }
 
     @Test
+    void aDateWithAShortYearIsNoReject(@TempDir Path folder) throws IOException {
+        try (InProcess engine = new InProcess(folder)) {
+            Files.writeString(
+                    Files.createDirectories(engine.input()).resolve("a.csv"), "id,day\n1,01/04/27\n2,01/05/27\n");
+            String sql =
+                    "CREATE TABLE t AS SELECT day FROM read_csv('a.csv', types = {day: 'DATE'}, store_rejects = true%s)";
+            var declared = engine.run(sql.formatted(", dateformat = '%m/%d/%y'"), InProcess.OPTIONS);
+            assertThat(RunningCluster.rows("FROM '" + declared.output() + "/t/*.parquet'"))
+                    .containsExactlyInAnyOrder("2027-01-04", "2027-01-05");
+            ExpectedToFail.because(
+                    "only a year of four digits counts as a spelling in doubt",
+                    () -> assertThatThrownBy(() -> engine.run(sql.formatted(""), InProcess.OPTIONS))
+                            .hasMessageContaining("dateformat"));
+        }
+    }
+
+    @Test
     void aDeclarationSettlesAFileWithTwoMeanings(@TempDir Path folder) throws IOException {
         write("a.csv", "Acme,Kiel/Beta,Ulm");
         assertThat(scan(pin("a.csv", "header", "false"))).isEqualTo(2);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** Folder keys, files and records that must not be taken for something else. */
 class LookAlikesTest {
@@ -56,6 +57,20 @@ class LookAlikesTest {
         assertThat(rows("later", sql)).containsExactly("10");
         assertThat(cluster.run("later-anew", sql).json().path("error").asString())
                 .contains("hive_types");
+    }
+
+    @Test
+    void aLaterFolderOfACodeChangesNoRepeatsFilter() throws IOException {
+        cluster.writeInput("coded/day=1/depot=9/a.parquet", "SELECT 900 AS amount");
+        cluster.writeInput("coded/day=1/depot=10/a.parquet", "SELECT 1000 AS amount");
+        String sql = "CREATE TABLE t AS SELECT amount FROM 'coded/*/*/*.parquet' WHERE day = 1 AND depot >= '10'";
+        assertThat(rows("coded", sql)).containsExactly("1000");
+
+        cluster.writeInput("coded/day=2/depot=007/a.parquet", "SELECT 5 AS amount");
+        int exitCode = cluster.run("coded", sql).exitCode();
+        ExpectedToFail.because(
+                "the repeat takes the key for text, and so chooses depot 9 too",
+                () -> assertThat(exitCode).isZero());
     }
 
     @Test
