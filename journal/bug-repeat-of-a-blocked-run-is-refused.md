@@ -11,3 +11,6 @@ was committed and would appear as soon as the file was gone. A pipeline without 
 **Fix.** What is in the place refuses only a key without such a run. A repeat attaches, and is told what the run waits for.
 
 **Test.** That test now always submits the key anew while the file is there. It also removes the file if it fails: it had left it, and the class's ten other cases then waited four minutes each.
+
+**A second assumption of the test.** With the fix, it failed once more on two busy cores. It destroys all workers too, and a new submission then gets exit 3, since it cannot be compared
+with its key's run. That answer is true and in the manual. The test still demands that the run is published without any worker, and only then brings the workers back for its clients.

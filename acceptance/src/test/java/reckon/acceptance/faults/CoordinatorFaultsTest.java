@@ -102,6 +102,15 @@ class CoordinatorFaultsTest extends SharedTrial {
         } finally {
             Files.delete(obstacle);
         }
+        Wait.until(
+                "the run is published without any worker",
+                () -> cluster.currentLeader()
+                        .flatMap(leader ->
+                                cluster.ask(leader, "/v1/runs/" + run.job().key()))
+                        .filter(shown -> shown.path("state").asString("").equals("published"))
+                        .isPresent());
+        // A client that has lost its patience submits anew, and its input can be compared only with workers.
+        faults.calm();
         assertThat(repeat.published().path("run_id")).isEqualTo(run.published().path("run_id"));
     }
 
