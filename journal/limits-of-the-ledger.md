@@ -52,7 +52,9 @@ a moment later. Those files are then the last copy of invoices that were sent, a
 - A request for a run by its id is confirmed by a majority after the read, as every route of runs is (`LocalClusterGuardsTest`).
 - A survey revokes the tokens whose records it finds before it learns anything else (`RepeatedRequestsTest.aRevokedTokenStaysSo...`).
 
-A sound follower once did not catch up within 30 s. That was not reproduced.
+A sound follower once did not catch up within 30 s. That was not reproduced. A script that waits so long for a snapshot did wait in vain, but in the case that was examined the paused leader
+had kept its term, and so its log. The follower caught up from that log in 2 s. Once, on a machine with nine times as much work as cores, a restarted follower was not
+ready within 25 s. Its logs were not kept.
 
 ## Two small mends on S3
 
