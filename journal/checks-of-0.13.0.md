@@ -1,6 +1,6 @@
 # The checks of 0.13.0
 
-None of these ran on the release's last commit. Each names the code on which it did.
+Each names the code on which it ran.
 
 ## Whole runs of the tests
 
@@ -11,6 +11,9 @@ None of these ran on the release's last commit. Each names the code on which it 
 | aafa2260 | CI | Passed in 35 minutes. |
 | aafa2260 | A load of 70 to 180 on 32 cores | One test failed, for [a real bug](bug-spilled-rows-fill-the-heap.md). |
 | 6c43d036, `acceptance` alone, in three parts | A load of up to 310 | `HeavyRunsTest` got an unknown outcome for 100,000 series, when no coordinator led for 20 s. It now repeats the command, as the manual says. We did not find why the leadership was lost. `ReleaseTest` lacked its archive, which a quick build leaves out. |
+| 8bb2463e (0.13.0) | Idle | Passed in 42.5 minutes. |
+| 8bb2463e | CI | Passed in 43 minutes. |
+| 8bb2463e | A load of 70 to 220 | `CoordinatorFaultsTest` failed, for [a real bug](bug-repeat-of-a-blocked-run-is-refused.md). |
 
 ## The tests that had failed in CI
 

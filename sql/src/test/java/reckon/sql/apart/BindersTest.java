@@ -80,6 +80,14 @@ class BindersTest {
                 .hasMessageContainingAll(words);
     }
 
+    /** Which limit comes first depends on the machine's speed. */
+    private static void assertRefusedByARealLimit(String sql, int line) {
+        assertThatThrownBy(() -> bind(Binders.SHARED, sql, BindersTest::source))
+                .hasFieldOrPropertyWithValue("kind", Kind.USAGE)
+                .hasMessageStartingWith("p.sql:" + line + ":")
+                .hasMessageFindingMatch("takes (over|more than) (307\\d MiB|30 s)");
+    }
+
     private static String steps(int times, String step) {
         return IntStream.range(0, times).mapToObj(n -> step.formatted(n, n + 1)).collect(Collectors.joining());
     }
@@ -119,7 +127,7 @@ class BindersTest {
                                 BindersTest::source)
                         .steps())
                 .isNotEmpty();
-        assertRefused(Binders.SHARED, TWICE + selecting(start + steps(30, ", v%1$d.twice(1) AS v%2$d")), "p.sql:1:");
+        assertRefusedByARealLimit(TWICE + selecting(start + steps(30, ", v%1$d.twice(1) AS v%2$d")), 1);
     }
 
     @Test
@@ -129,7 +137,7 @@ class BindersTest {
         assertThat(bind(Binders.SHARED, sql.formatted(2_000_000), BindersTest::source)
                         .steps())
                 .isNotEmpty();
-        assertRefused(Binders.SHARED, sql.formatted(900_000_000), "p.sql:2:", "3072 MiB");
+        assertRefusedByARealLimit(sql.formatted(900_000_000), 2);
     }
 
     /** Together they leave more garbage than the whole allowance. */
