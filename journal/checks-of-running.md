@@ -18,3 +18,21 @@ repeated: two clusters were not ready in time, one wait ran out, and the control
 | A ledger behind its warehouse answers 422 | By the code it answers 503 now. It was not tried. |
 | The limit of 1,024 grouping sets | Such a cube is admitted with a leader of 0.9 GB, and one of 32,768 sets is refused. |
 | The limit of 500,000 files in begun runs | Only its rule was tested on both sides of the limit. |
+
+## For 0.14.0
+
+Again on four cores, which other tests shared.
+
+| Check | On 0.13.0 | On 67cce766 |
+|---|---|---|
+| The 18 scripts of known bugs | 16 held, the file on a late machine was broken, and one could not set its scene. | 17 held. The plans of waiting runs could not set its scene, and held in a second try. |
+| The 51 scripts of earlier bugs | 46 held, one was broken, and four could not tell. | 45 held, and three more as ports. The flapping link's control ran out of time, and it held in a second try. Two need 17 cores. |
+
+The three ported scripts hold a run behind one of another series, and such runs now go side by side. The ports draw from one series. One of them is `queued-run-is-never-late`, the broken one.
+
+On 0504f22c, 256 runs of mixed sizes were open on three workers of 400 MiB. One only filled the slots and was cancelled. The other 255 were right, their numbers had no gap, and no node died by itself.
+They ended after only three kills or pauses, one of them of the leader.
+
+Sixteen cubes of ten columns are planned by `explain` in 2.2 GB and five minutes. No limit covers planning.
+
+The leads above were not repeated. By the code, `dismissDrained` waits for pending runs. A full warehouse that is called full disks, and a drained worker's scratch, were not tried.
