@@ -7,7 +7,7 @@ None of these ran on the release's last commit. Each names the code on which it 
 | Code | Machine | Result |
 |---|---|---|
 | 55452362, in six parts | A load of up to 330 on 32 cores | `PlantedFaultsTest` and `RandomFaultsTest` hung while a run was planned again. Their logs fit the deadlock of the new [binding processes](binding-in-a-process.md), which 0504f22c mends; we have no stack of either. `CoordinatorFaultsTest` met [the bug of 0.13.0](bug-repeat-of-a-blocked-run-is-refused.md) again. |
-| 39afc4bb, in six parts, not run to its end | A load of up to 280 | `BindersTest` expected the limit on processor time, and the equal one on elapsed time came first. Its two cases with the real limits now accept each of them. |
+| 39afc4bb, in six parts | A load of up to 280 | `BindersTest` expected the limit on processor time, and the equal one on elapsed time came first. Its two cases with the real limits now accept each of them. |
 
 ## Testers
 
@@ -23,6 +23,7 @@ It loosened three of that checker's rules after false alarms. The record showed 
 |---|---|---|
 | 26 on billing, 13 of them ported | 92d3f726 | All hold. So do upgrades of real clusters of 0.4.0, 0.8.0 and 0.9.0 by the changelog's steps. |
 | `EditedPipelinesTest`, on the ledger alone | 39afc4bb | 600 seeds with 30,000 nights pass. |
+| 49 on the ledger | 55452362 with bb9760eb | 48 hold, two of them on a second try under load. One cannot tell, since its scene needs a stuck commit to hold up unrelated runs. |
 | 15 on Iceberg and 17 on SQL | 55452362 | All hold. |
 | 60 on input and on rows that were mended earlier | 55452362 | All hold. |
 | 37 cases of files | d4337985 | 36 are right. One with two equal files is refused as a copy. |
