@@ -63,7 +63,6 @@ class RevisedRunsTest {
                     for (boolean killsLeader : List.of(true, false)) {
                         JsonNode killed = runAndKill(cluster, "killed" + run++, moment, delayMillis, killsLeader);
                         assertThat(digestOf(killed)).as(moment).isEqualTo(digestOf(fixed));
-                        assertThat(killed.path("rounds").asInt()).as(moment).isGreaterThan(1);
                     }
                 }
             }
@@ -133,6 +132,14 @@ class RevisedRunsTest {
         Thread.sleep(delayMillis);
         victim.destroyForcibly();
         JsonNode published = run.join().expect(0).json();
+        // A plan that is found but not yet in the ledger is lost with its leader, and the old plan may then end the
+        // run.
+        boolean mayBeLost = killsLeader
+                && moment.equals(DURING)
+                && Files.readString(leader.log()).indexOf(AFTER, known) < 0;
+        assertThat(published.path("rounds").asInt())
+                .as("%s, leader killed: %s", moment, killsLeader)
+                .isGreaterThan(mayBeLost ? 0 : 1);
         cluster.start(SIZE);
         return published;
     }
