@@ -218,8 +218,10 @@ class ReplicatedLedgerTest {
         cluster.rollBack(id);
     }
 
+    /** Reads only names, since a running member renames its files and a walk fails on one that is gone. */
     private static List<Path> closedSegments(TestCluster cluster, String id) throws IOException {
-        try (Stream<Path> paths = Files.walk(cluster.folder(id))) {
+        Path segments = cluster.folder(id).resolve("log/" + RaftNode.GROUP.getUuid() + "/current");
+        try (Stream<Path> paths = Files.list(segments)) {
             return paths.filter(path -> path.getFileName().toString().matches("log_[0-9]+-[0-9]+"))
                     .sorted(Comparator.comparingInt(
                             path -> Integer.parseInt(path.toString().replaceAll(".*-", ""))))

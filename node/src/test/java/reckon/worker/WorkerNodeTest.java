@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.coordinator.Keeper;
 import reckon.plan.Edge;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskPorts;
@@ -80,10 +81,7 @@ class WorkerNodeTest {
         var chain = new PageChain(3, 4, 40, 100_000);
         try (var cluster = new TestCluster(dir, 2, 1 << 20, PLENTY, _ -> chain)) {
             assertThat(hashes(cluster.run(chain.plan(Edge.Mode.KEEP)))).isEqualTo(chain.expected());
-            for (int wait = 0; wait < 200 && !pageFiles(dir).isEmpty(); wait++) {
-                Thread.sleep(50);
-            }
-            assertThat(pageFiles(dir)).isEmpty();
+            Keeper.await(() -> pageFiles("w0").isEmpty() && pageFiles("w1").isEmpty());
         }
     }
 
@@ -121,7 +119,7 @@ class WorkerNodeTest {
         var fired = new AtomicBoolean();
         var runner = new Hooked(stage -> {
             if (stage == 1 && !fired.getAndSet(true)) {
-                pageFiles(dir.resolve("w0")).forEach(WorkerNodeTest::overwrite);
+                pageFiles("w0").forEach(WorkerNodeTest::overwrite);
             }
         });
         try (var cluster = new TestCluster(dir, 2, 0, PLENTY, index -> index == 0 ? runner : CHAIN)) {
@@ -149,7 +147,7 @@ class WorkerNodeTest {
         Files.writeString(
                 Files.createDirectories(dir.resolve("w0/scratch/blocks")).resolve("1.pages"), "left over");
         try (var _ = new TestCluster(dir, 1, PLENTY, PLENTY, _ -> CHAIN)) {
-            assertThat(pageFiles(dir)).isEmpty();
+            assertThat(pageFiles("w0")).isEmpty();
         }
     }
 
@@ -157,11 +155,10 @@ class WorkerNodeTest {
         return finish.reports().stream().map(TaskReport::inputRows).toList();
     }
 
-    private static List<Path> pageFiles(Path folder) {
-        try (Stream<Path> folders = Files.find(folder, 3, (path, _) -> path.endsWith("blocks"))) {
-            return folders.flatMap(blocks -> Stream.of(blocks.toFile().listFiles()))
-                    .map(file -> file.toPath())
-                    .toList();
+    /** Reads only names, since a running worker deletes files and a walk fails on one that is gone. */
+    private List<Path> pageFiles(String worker) {
+        try (Stream<Path> files = Files.list(dir.resolve(worker).resolve("scratch/blocks"))) {
+            return files.toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
