@@ -42,8 +42,7 @@ final class RaftNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
     /** The same in every cluster, so that a member with an empty folder knows it. Certificates keep clusters apart. */
-    static final RaftGroupId GROUP =
-            RaftGroupId.valueOf(UUID.fromString("7265636b-6f6e-4c65-6467-657200000001"));
+    static final RaftGroupId GROUP = RaftGroupId.valueOf(UUID.fromString("7265636b-6f6e-4c65-6467-657200000001"));
 
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
