@@ -13,7 +13,6 @@ One read `claimed` of an index that a run without a plan was the first to declar
 misspelt column would then wait for the whole night to be told so, and all later runs would wait behind it, which is both commoner and worse than a refusal that a repeat mends.
 The exact fix needs the columns of open runs.
 
-**Open: late files.** Comparing the manual with itself showed that a run without a plan lists its input only at its turn, though the promises say that input is pinned at admission.
-Its sources are known only once it binds, so a fix has to list the paths of the unbound SQL, and store that list with the request. It was not built. Leaving out files by their time of change would trust the sender's clock.
+Such a run also [listed its input late](bug-waiting-reader-lists-late.md).
 
-**Test.** `UnplannedRunsTest` has the fix and both open cases.
+**Test.** `UnplannedRunsTest` has the fix and the open case.

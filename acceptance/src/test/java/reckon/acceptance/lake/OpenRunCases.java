@@ -94,6 +94,22 @@ abstract class OpenRunCases {
         }
     }
 
+    @Test
+    void aRunWithoutAPlanKeepsTheSnapshotOfItsAdmission() {
+        spark("waits", "CREATE TABLE @ AS SELECT * FROM range(3)");
+        String first = "CREATE TABLE firsts AS SELECT next_number('WAITS', 1) AS no;";
+        var _ = submit("waits-slow", first + "CREATE TABLE u AS SELECT max(range % 7) AS id FROM range(1000000000000)");
+        try {
+            var _ = submit("waits-first", first);
+            var _ = submit("waits", TOTALS.formatted("waits") + ", 'published/waits-first/firsts/*.parquet'");
+            spark("waits", "INSERT INTO @ VALUES (7)");
+        } finally {
+            LAKE.folder.call("cancel", "waits-slow").expect(0);
+        }
+
+        assertThat(RunningCluster.table(awaitEnd("waits"), "t")).containsExactly("3,2");
+    }
+
     /** Runs over a table, which is changed when some tasks are done and others are not. Returns the ended run. */
     private JsonNode interrupted(String table, IORunnable change) throws IOException {
         var _ = submit(table, SLOW_TOTALS.formatted(table));
@@ -101,8 +117,12 @@ abstract class OpenRunCases {
         change.run();
         JsonNode during = await(table, _ -> true);
         assertThat(during.path("state").asString()).as("%s", during).isIn("running", "failed");
+        return awaitEnd(table);
+    }
+
+    private JsonNode awaitEnd(String key) {
         return await(
-                table,
+                key,
                 run -> List.of("published", "failed").contains(run.path("state").asString()));
     }
 

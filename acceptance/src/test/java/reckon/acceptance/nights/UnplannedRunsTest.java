@@ -1,11 +1,19 @@
 package reckon.acceptance.nights;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.function.Executable;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.Wait;
 import reckon.acceptance.known.ExpectedToFail;
@@ -23,6 +31,12 @@ class UnplannedRunsTest {
     private static final String READER = """
             CREATE TABLE unbilled AS FROM 'in*.parquet' ANTI JOIN 'published/$own-night/$own_billed/*.parquet' USING (id)""";
 
+    private static final String FEE = "SELECT 1::BIGINT AS id, 5 AS fee";
+    private static final String FEES = """
+            CREATE TABLE total AS SELECT sum(fee) AS fee
+            FROM 'published/$own-night/$own_billed/*.parquet' JOIN read_parquet('fees/*/*.parquet') USING (id)
+            WHERE day >= 9""";
+
     private final Office office;
 
     UnplannedRunsTest(Office office) {
@@ -31,22 +45,74 @@ class UnplannedRunsTest {
 
     @Test
     void aFileThatComesAfterItsAdmissionIsLeftOut() {
-        office.write("in.parquet", "FROM range(3) t(id)");
-        CompletableFuture<JsonNode> reader;
-        try {
-            var _ = submitUntil("running", "slow", NIGHT + ENDLESS);
-            var _ = submitUntil("queued", "night", NIGHT);
-            reader = submitUntil("queued", "reader", READER);
-            office.write("in-late.parquet", "SELECT 7::BIGINT AS id");
-        } finally {
-            office.call(List.of("cancel", office.key("slow")));
-        }
+        JsonNode reader = behindTheFirstNight(READER, () -> office.write("in-late.parquet", "SELECT 7::BIGINT AS id"));
 
-        List<String> unbilled = RunningCluster.table(reader.join(), "unbilled");
-        assertThat(unbilled).isSubsetOf("7");
-        ExpectedToFail.because(
-                "its input is listed only at its turn",
-                () -> assertThat(unbilled).isEmpty());
+        assertThat(RunningCluster.table(reader, "unbilled")).isEmpty();
+    }
+
+    @Test
+    void alsoUnderAPathThatAMacroGivesAfterTheStatementThatWaits() {
+        office.write("fees/a.csv", "SELECT 1 AS id, 5 AS fee");
+        String sql = """
+                CREATE VIEW billed AS FROM claimed('$own');
+                CREATE MACRO later() AS TABLE FROM billed;
+                CREATE MACRO under(folder) AS folder || '/*.csv';
+                CREATE MACRO fees() AS TABLE FROM read_csv(under('fees'), store_rejects = true);
+                CREATE TABLE total AS SELECT sum(fee) AS fee FROM fees() JOIN later() USING (id);
+                """;
+
+        JsonNode reader = behindTheFirstNight(sql, () -> office.write("fees/b.csv", "SELECT 2 AS id, 70 AS fee"));
+
+        assertThat(RunningCluster.table(reader, "total")).containsExactly("5");
+    }
+
+    @Test
+    void aFileThatChangesMeanwhileFailsIt() {
+        office.write("fees/day=10/a.parquet", FEE);
+
+        JsonNode reader = behindTheFirstNight(
+                FEES, () -> office.write("fees/day=10/a.parquet", "SELECT 1::BIGINT AS id, 6 AS fee"));
+
+        assertThat(reader.path("error").asString("")).contains("fees/day=10/a.parquet has changed or gone");
+    }
+
+    @Test
+    void soDoesAWantedFolderThatGoes() {
+        office.write("fees/day=1/a.parquet", FEE);
+        office.write("fees/day=10/a.parquet", FEE);
+        office.write("fees/day=11/a.parquet", FEE);
+
+        JsonNode reader = behindTheFirstNight(FEES, () -> office.remove("fees/day=11"));
+
+        assertThat(reader.path("error").asString("")).contains("fees/day=11/a.parquet has changed or gone");
+    }
+
+    @Test
+    void foldersThatItRulesOutOrThatComeLaterHaveNoSay() throws IOException {
+        for (int day : List.of(1, 2, 3, 10)) {
+            office.write("fees/day=" + day + "/a.parquet", FEE);
+        }
+        Files.writeString(office.input.resolve("fees/day=1/a.parquet"), "PAR1, and cut short");
+
+        JsonNode reader = behindTheFirstNight(FEES, () -> {
+            office.remove("fees/day=2");
+            office.write("fees/day=3/a.parquet", "SELECT 2::BIGINT AS id, 600 AS fee");
+            office.write("fees/day=11/a.parquet", "SELECT 2::BIGINT AS id, 70 AS fee");
+            office.write("fees/day=unknown/a.parquet", FEE);
+        });
+
+        assertThat(RunningCluster.table(reader, "total")).containsExactly("5");
+    }
+
+    @Test
+    void aRepeatWithAnotherFileDoesNotJoinIt() {
+        office.write("fees/day=10/a.parquet", FEE);
+
+        var _ = behindTheFirstNight(FEES, () -> {
+            office.write("fees/day=10/b.parquet", "SELECT 2::BIGINT AS id, 70 AS fee");
+            assertThat(repeat().get(30, TimeUnit.SECONDS).err())
+                    .contains("cannot be compared", "fees/day=10/b.parquet");
+        });
     }
 
     @Test
@@ -88,6 +154,26 @@ class UnplannedRunsTest {
         }
         office.publish("second", NIGHT);
         assertThat(RunningCluster.table(office.publish("later", fees), "fees")).containsExactly("5");
+    }
+
+    private Future<Reckon.Result> repeat() {
+        var repeat = new FutureTask<>(() -> office.run("reader", FEES));
+        Thread.ofVirtual().start(repeat);
+        return repeat;
+    }
+
+    private JsonNode behindTheFirstNight(String sql, Executable meanwhile) {
+        office.write("in.parquet", "FROM range(3) t(id)");
+        CompletableFuture<JsonNode> reader;
+        try {
+            var _ = submitUntil("running", "slow", NIGHT + ENDLESS);
+            var _ = submitUntil("queued", "night", NIGHT);
+            reader = submitUntil("queued", "reader", sql);
+            assertDoesNotThrow(meanwhile);
+        } finally {
+            office.call(List.of("cancel", office.key("slow")));
+        }
+        return reader.join();
     }
 
     private CompletableFuture<JsonNode> submitUntil(String state, String name, String sql) {

@@ -35,6 +35,7 @@ import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.Parallel;
+import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
 import reckon.input.store.StoreRefusal;
@@ -166,6 +167,10 @@ public final class Admission {
             tickets.remove(ticket);
             requireWhole(admitted.run());
             Repeats repeats = prepared.repeats();
+            if (admitted.attached() && repeats == null) {
+                listingOf(admitted.run())
+                        .ifPresent(first -> requireSameFiles(admitted.run(), first, ticket.submission));
+            }
             return admitted.attached() && repeats != null
                     ? sparingItsRun(
                             ticket,
@@ -191,7 +196,7 @@ public final class Admission {
         }
     }
 
-    /** Empty unless the key's run has no plan yet, and so no input that a repeat could differ in. */
+    /** Empty unless the key's run has no plan yet. */
     private Optional<Run> attachUnplanned(Ticket ticket) {
         Supplier<Optional<Run>> unplanned = () -> services.majority()
                 .read(view -> view.run(ticket.submission.key()))
@@ -207,8 +212,9 @@ public final class Admission {
     }
 
     private Run attachTo(Run unplanned, Ticket ticket) {
+        AdmittedListing listing = listingOf(unplanned).orElse(null);
         Command.Admit admit =
-                Unplanned.command(ticket.submission, unplanned.profile().reads());
+                Unplanned.command(ticket.submission, unplanned.profile().reads(), listing);
         if (!admit.digest().equals(unplanned.digest()) && SameRequest.repeatsItsRun(services, ticket.submission)) {
             throw notComparable(
                     unplanned,
@@ -216,7 +222,33 @@ public final class Admission {
                             ReckonException.Kind.DATA,
                             "it names another input, and that run has not read its own yet"));
         }
+        if (listing != null && admit.digest().equals(unplanned.digest())) {
+            requireSameFiles(unplanned, listing, ticket.submission);
+        }
         return record(admit, ticket).run();
+    }
+
+    private Optional<AdmittedListing> listingOf(Run run) {
+        return services.majority()
+                .read(view -> view.run(run.key()).filter(Unplanned::is).flatMap(_ -> view.execution(run.id())))
+                .map(execution -> Unplanned.decode(execution.plan()).listing());
+    }
+
+    /** Without a plan, nothing tells whether the run would read a file in which the two differ. */
+    private void requireSameFiles(Run unplanned, AdmittedListing first, Submission repeat) {
+        try {
+            first.differenceFrom(list(repeat)).ifPresent(path -> {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        path + " has come, changed or gone since that run was admitted, and it has no plan yet");
+            });
+        } catch (ReckonException e) {
+            throw notComparable(unplanned, e);
+        }
+    }
+
+    private AdmittedListing list(Submission submission) {
+        return services.planning().list(submission.request(), submission.time(), scheduler);
     }
 
     private static RunStandsException notComparable(Run run, ReckonException cause) {
@@ -343,7 +375,7 @@ public final class Admission {
     /**
      * Plans a queued run for what is visible now.
      *
-     * @param pinned the input of its first plan, if it has had one
+     * @param pinned its input, unless an earlier release has admitted it without one
      */
     public Command.Admit planAgain(Submission submission, @Nullable PinnedInput pinned) {
         try {
@@ -405,7 +437,7 @@ public final class Admission {
                 List<String> awaited = view.awaitedFrom(open);
                 if (!awaited.isEmpty()
                         || Unplanned.onlyReadsOneOf(view.indexesAwaitedFrom(open), submission.request())) {
-                    return new Prepared(Unplanned.command(submission, awaited), null);
+                    return new Prepared(Unplanned.command(submission, awaited, list(submission)), null);
                 }
                 if (retired(visibleRuns()) == retired(published)
                         && amendments.equals(services.majority().read(LedgerView::amendments))) {

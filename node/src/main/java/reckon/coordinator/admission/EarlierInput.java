@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.coordinator.Majority;
 import reckon.coordinator.planning.PublishedView;
-import reckon.ledger.Execution;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -26,10 +25,16 @@ public final class EarlierInput {
     }
 
     public static Optional<InputRecord> recordOf(Majority majority, Records records, @Nullable String key) {
-        Optional<Execution> open = majority.read(view -> Optional.ofNullable(key)
+        record Open(Run run, byte[] plan) {}
+        Optional<Open> open = majority.read(view -> Optional.ofNullable(key)
                 .flatMap(view::unfailedRun)
-                .filter(run -> run.state().isUndecided() && !Unplanned.is(run))
-                .flatMap(run -> view.execution(run.id())));
+                .filter(run -> run.state().isUndecided())
+                .flatMap(run -> view.execution(run.id()).map(execution -> new Open(run, execution.plan()))));
+        if (open.isPresent() && Unplanned.is(open.get().run())) {
+            Unplanned waiting = Unplanned.decode(open.get().plan());
+            return Optional.ofNullable(waiting.listing())
+                    .map(listing -> new InputRecord(waiting.request().root(), List.of(), listing.tables()));
+        }
         if (open.isPresent()) {
             AdmittedPlan plan = AdmittedPlan.decode(open.get().plan());
             return Optional.of(

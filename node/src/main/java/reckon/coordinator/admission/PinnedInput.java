@@ -9,13 +9,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.PinnedCopies;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.night.InputRecord;
 
-/** The input of a run's first plan. A run that waits for its turn bills those files, like one that starts at once. */
+/** A run's input as it was admitted. A run that waits for its turn bills those files, like one that starts at once. */
 public final class PinnedInput {
     /** @param times of the copies that are up, where they can tell more than the fingerprint */
     private record Version(long bytes, String fingerprint, List<Long> times) {
@@ -33,7 +34,18 @@ public final class PinnedInput {
 
     private final List<Source> sources;
 
+    private final @Nullable AdmittedListing listing;
+
+    /** Of a run that has had no plan. The catalog compares the versions, since only it learns which files are read. */
+    public PinnedInput(AdmittedListing listing) {
+        this.listing = listing;
+        sources = List.of();
+        files = new TreeMap<>();
+        listing.files().forEach(file -> files.put(file.path(), file.pinned()));
+    }
+
     public PinnedInput(List<Source> sources) {
+        listing = null;
         this.sources = sources;
         files = InputRecord.pinnedFiles(sources);
         Map<String, List<Long>> times = PinnedCopies.tellingTimes(sources);
@@ -43,8 +55,12 @@ public final class PinnedInput {
 
     /** A copy that was not pinned may be stale. It stays a late one, which is compared before it is read. */
     void narrow(Catalog catalog) {
-        catalog.keepTo(files.keySet());
-        catalog.keepKeyTypes(sources);
+        if (listing != null) {
+            catalog.keepWithin(listing);
+        } else {
+            catalog.keepTo(files.keySet());
+            catalog.keepKeyTypes(sources);
+        }
         Map<String, Set<String>> copies = new HashMap<>();
         files.forEach((path, file) -> file.holders()
                 .forEach(machine ->
@@ -64,10 +80,7 @@ public final class PinnedInput {
         SortedMap<String, Version> now = new PinnedInput(sources).versions;
         versions.forEach((path, version) -> {
             if (!version.isStill(now.get(path))) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA,
-                        path
-                                + " has changed or gone while the run waited for its turn. Repeat the command to bill the input as it is now.");
+                throw AdmittedListing.changed(path);
             }
         });
     }

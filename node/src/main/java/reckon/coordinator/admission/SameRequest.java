@@ -27,7 +27,7 @@ final class SameRequest {
             return RunDigest.of(request, filesOf(run, services)).equals(run.digest());
         }
         byte[] plan = open.get().plan();
-        PipelineRequest first = Unplanned.is(run) ? Unplanned.decode(plan) : AdmittedPlan.requestOf(plan);
+        PipelineRequest first = Unplanned.is(run) ? Unplanned.decode(plan).request() : AdmittedPlan.requestOf(plan);
         return first.sql().equals(request.sql())
                 && first.variables().equals(request.variables())
                 && first.timeZone().equals(request.timeZone());

@@ -3,8 +3,10 @@ package reckon.coordinator.admission;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.planning.Replanning;
+import reckon.input.catalog.AdmittedListing;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
@@ -16,9 +18,11 @@ import reckon.sql.index.Declarations;
 /**
  * A submission that cannot be bound yet, since an open run has still to publish the first of a table or an index that it reads. It
  * takes its place in the queue as one that may read and write anything, and {@link Replanning} plans it at its turn.
+ *
+ * @param listing null in format 1, whose runs list their input at their turn
  */
-public record Unplanned(PipelineRequest request) {
-    private static final StoredFormat FORMAT = new StoredFormat(1);
+public record Unplanned(PipelineRequest request, @Nullable AdmittedListing listing) {
+    private static final StoredFormat FORMAT = new StoredFormat(2, 1);
     private static final String ANYTHING = "*/*/*.parquet";
     /** No run has this id, so the ledger never takes the plan for current. */
     private static final List<String> SEEN = List.of("");
@@ -37,7 +41,7 @@ public record Unplanned(PipelineRequest request) {
     }
 
     /** @param awaited the paths that it is known to read */
-    static Command.Admit command(Submission submission, List<String> awaited) {
+    static Command.Admit command(Submission submission, List<String> awaited, @Nullable AdmittedListing listing) {
         PipelineRequest request = submission.request();
         List<String> reads =
                 Stream.concat(awaited.stream(), Stream.of(ANYTHING)).toList();
@@ -48,12 +52,12 @@ public record Unplanned(PipelineRequest request) {
                 request.sql().toLowerCase(Locale.ROOT).contains("next_number"),
                 submission.time().toEpochMilli(),
                 submission.deadlineMillis(),
-                FORMAT.pack(new Unplanned(request)),
+                FORMAT.pack(new Unplanned(request, listing)),
                 new RunProfile(false, List.of(), reads, request.replaces()),
                 SEEN);
     }
 
-    public static PipelineRequest decode(byte[] plan) {
-        return FORMAT.unpack(plan, Unplanned.class, "The run's request").request();
+    public static Unplanned decode(byte[] plan) {
+        return FORMAT.unpack(plan, Unplanned.class, "The run's request");
     }
 }

@@ -20,7 +20,9 @@ import reckon.coordinator.checks.WorkerReads;
 import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.iceberg.scan.IcebergTables;
+import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
+import reckon.input.catalog.Delivery;
 import reckon.input.catalog.Disputes;
 import reckon.input.catalog.EarlyVouchers;
 import reckon.input.catalog.InputFiles;
@@ -34,12 +36,15 @@ import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 import reckon.plan.cost.Conditions;
 import reckon.planner.PlanOptions;
 import reckon.protocol.WorkerInfo;
 import reckon.s3.S3Address;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
+import reckon.sql.apart.Binders;
+import reckon.sql.bind.BindSettings;
 import reckon.task.MemorySplit;
 import reckon.warehouse.Records;
 
@@ -97,20 +102,8 @@ public final class ClusterPlanning {
         Semaphore turn = laps.time("turn", () -> takeTurn(Priority.parse(request.priority())));
         try {
             InputSite spread = new SpreadSite(shared, machines);
-            Catalog catalog = request.inputOnWorkers()
-                    ? Catalog.onMachines(
-                            machines,
-                            Objects.requireNonNullElse(
-                                    request.expectFiles(), request.expect().size()),
-                            shared,
-                            request.root(),
-                            warehouse)
-                    : Catalog.shared(spread, request.root(), warehouse);
+            Catalog catalog = catalogOf(request, machines, spread);
             narrowing.accept(catalog);
-            catalog.recall(() -> EarlierInput.of(majority, records, request.usedKey()));
-            catalog.readTablesWith(
-                    new IcebergTables(() -> EarlierInput.recordOf(majority, records, request.usedKey())));
-            catalog.remember(disputes);
             InputFiles input =
                     new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
             Instant time = EarlierInput.timeOf(majority, request.usedKey()).orElse(now);
@@ -126,6 +119,44 @@ public final class ClusterPlanning {
         } finally {
             turn.release();
         }
+    }
+
+    /** The input of a request that {@link #with} has failed to bind, as it is now. */
+    public AdmittedListing list(PipelineRequest request, Instant now, SchedulerHost scheduler) {
+        SortedMap<String, RemoteSite> machines = machinesOf(awaitWorkers(scheduler), scheduler);
+        Semaphore turn = takeTurn(Priority.parse(request.priority()));
+        InputSite spread = new SpreadSite(shared, machines);
+        try (Catalog catalog = catalogOf(request, machines, spread)) {
+            List<SourceSpec> specs = Binders.SHARED.sourcesOf(
+                    request.file(), request.sql(), new BindSettings(request.variables(), now, request.timeZone()));
+            // A marker that came only later would vouch for a short listing.
+            new Delivery(inputOf(request, scheduler), request.expect()).requireListedFiles();
+            AdmittedListing listing = catalog.list(specs);
+            // What is missing now would be missing at its turn. Only a plan tells how many files a table adds.
+            if (listing.tables().isEmpty()
+                    && listing.files().size() < Objects.requireNonNullElse(request.expectFiles(), 0)) {
+                Planning.requireCount(request, listing.files().size());
+            }
+            return listing;
+        } finally {
+            turn.release();
+        }
+    }
+
+    private Catalog catalogOf(PipelineRequest request, SortedMap<String, RemoteSite> machines, InputSite spread) {
+        Catalog catalog = request.inputOnWorkers()
+                ? Catalog.onMachines(
+                        machines,
+                        Objects.requireNonNullElse(
+                                request.expectFiles(), request.expect().size()),
+                        shared,
+                        request.root(),
+                        warehouse)
+                : Catalog.shared(spread, request.root(), warehouse);
+        catalog.recall(() -> EarlierInput.of(majority, records, request.usedKey()));
+        catalog.readTablesWith(new IcebergTables(() -> EarlierInput.recordOf(majority, records, request.usedKey())));
+        catalog.remember(disputes);
+        return catalog;
     }
 
     /** @param workers at least one */

@@ -187,8 +187,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         return bound.withSources(List.copyOf(sources));
     }
 
-    private static void requireCounted(PipelineRequest request, Delivery delivery, List<Source> sources) {
-        int files = inputFiles(sources);
+    static void requireCount(PipelineRequest request, int files) {
         if (request.expectFiles() != null && request.expectFiles() != files) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
@@ -196,6 +195,10 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                             + request.input(),
                     files < request.expectFiles() ? new NoSuchFileException(request.input()) : null);
         }
+    }
+
+    private static void requireCounted(PipelineRequest request, Delivery delivery, List<Source> sources) {
+        requireCount(request, inputFiles(sources));
         if (request.inputOnWorkers() && request.expectFiles() == null) {
             for (Source source : sources) {
                 if (!source.spec().published()

@@ -3,6 +3,7 @@ package reckon.coordinator.planning;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -78,7 +79,9 @@ public final class Replanning implements Chores.Chore {
         }
         PipelineRequest request = null;
         try {
-            request = Unplanned.is(run) ? Unplanned.decode(execution.plan()) : AdmittedPlan.requestOf(execution.plan());
+            request = Unplanned.is(run)
+                    ? Unplanned.decode(execution.plan()).request()
+                    : AdmittedPlan.requestOf(execution.plan());
 
             majority.require(new Command.Replan(run.id(), term, planOf(run, execution, request)));
         } catch (NotLeaderException e) {
@@ -115,7 +118,9 @@ public final class Replanning implements Chores.Chore {
         return admission.planAgain(
                 submission,
                 Unplanned.is(run)
-                        ? null
+                        ? Optional.ofNullable(Unplanned.decode(execution.plan()).listing())
+                                .map(PinnedInput::new)
+                                .orElse(null)
                         : new PinnedInput(
                                 AdmittedPlan.decode(execution.plan()).stages().sources()));
     }

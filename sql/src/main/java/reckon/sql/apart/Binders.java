@@ -15,6 +15,7 @@ import reckon.plan.index.Histories;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.bind.NamedSources;
 
 /** Does what {@link Binder} does, in another process, and refuses a pipeline that takes too much there. Safe for any thread. */
 public final class Binders {
@@ -34,24 +35,33 @@ public final class Binders {
             BindSettings settings,
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
-        var conversation =
-                new Conversation(job(fileName, false, sql, settings), settings.histories(), foresee, sources);
+        var conversation = new Conversation(
+                job(fileName, Word.Wanted.PIPELINE, sql, settings), settings.histories(), foresee, sources);
         return conversation.pipelineOf((Word.Bound) PlanningThread.call(() -> hold(conversation, true)));
     }
 
     /** See {@link Binder#indexOfVariables}. */
     public Optional<UniqueIndex> indexOfVariables(String sql, String index, BindSettings settings) {
-        var conversation = new Conversation(job(index, true, sql, settings), settings.histories(), _ -> {}, spec -> {
-            throw new IllegalStateException("an index of variables reads " + spec);
-        });
-        return Optional.ofNullable(((Word.BoundIndex) PlanningThread.call(() -> hold(conversation, true))).index());
+        return Optional.ofNullable(((Word.BoundIndex) withoutFiles(index, Word.Wanted.INDEX, sql, settings)).index());
     }
 
-    private Word.Job job(String name, boolean onlyIndex, String sql, BindSettings settings) {
+    /** See {@link NamedSources}. */
+    public List<SourceSpec> sourcesOf(String fileName, String sql, BindSettings settings) {
+        return ((Word.Named) withoutFiles(fileName, Word.Wanted.SOURCES, sql, settings)).specs();
+    }
+
+    private Word withoutFiles(String name, Word.Wanted wanted, String sql, BindSettings settings) {
+        var conversation = new Conversation(job(name, wanted, sql, settings), settings.histories(), _ -> {}, spec -> {
+            throw new IllegalStateException("a job without files reads " + spec);
+        });
+        return PlanningThread.call(() -> hold(conversation, true));
+    }
+
+    private Word.Job job(String name, Word.Wanted wanted, String sql, BindSettings settings) {
         Histories histories = settings.histories();
         return new Word.Job(
                 name,
-                onlyIndex,
+                wanted,
                 sql,
                 settings.variables(),
                 settings.admitted(),

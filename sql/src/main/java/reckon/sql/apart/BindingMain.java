@@ -24,6 +24,7 @@ import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.bind.NamedSources;
 
 /** The program of a {@link BindingProcess}. It does one job after another, and ends with its parent. */
 final class BindingMain {
@@ -82,7 +83,10 @@ final class BindingMain {
         Histories histories = new Histories(
                 index -> recalled.computeIfAbsent(index, this::recall), job.waivers(), job.buildsClaims());
         BindSettings settings = new BindSettings(job.variables(), job.admitted(), job.timeZone(), histories);
-        if (job.onlyIndex()) {
+        if (job.wanted() == Word.Wanted.SOURCES) {
+            return new Word.Named(NamedSources.in(job.name(), job.sql(), settings, this::reach));
+        }
+        if (job.wanted() == Word.Wanted.INDEX) {
             return new Word.BoundIndex(
                     Binder.indexOfVariables(job.sql(), job.name(), settings).orElse(null));
         }
@@ -96,11 +100,13 @@ final class BindingMain {
                     pinned.add(((Word.Pinned) ask(new Word.Pin(spec))).source());
                     return pinned.getLast();
                 },
-                line -> {
-                    watchdog.beginStatement();
-                    say(new Word.Reached(line).encode());
-                });
+                this::reach);
         return new Word.Bound(bound.withSources(List.of()), Lists.map(bound.sources(), pinned::indexOf));
+    }
+
+    private void reach(int line) {
+        watchdog.beginStatement();
+        say(new Word.Reached(line).encode());
     }
 
     private IndexHistory recall(String index) {

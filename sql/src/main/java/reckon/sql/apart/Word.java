@@ -17,12 +17,18 @@ import reckon.plan.index.UniqueIndex;
 /** What a binding process and its parent say. After a job the process asks questions, and ends with an outcome. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface Word {
+    enum Wanted {
+        PIPELINE,
+        INDEX,
+        SOURCES
+    }
+
     /**
      * @param name of the file, or of the index if only that is wanted
      */
     record Job(
             String name,
-            boolean onlyIndex,
+            Wanted wanted,
             String sql,
             Map<String, String> variables,
             Instant admitted,
@@ -49,6 +55,8 @@ sealed interface Word {
 
     /** @param sources the pipeline's, which it lacks, by the order in which they were pinned */
     record Bound(Pipeline pipeline, List<Integer> sources) implements Word {}
+
+    record Named(List<SourceSpec> specs) implements Word {}
 
     record BoundIndex(@Nullable UniqueIndex index) implements Word {}
 

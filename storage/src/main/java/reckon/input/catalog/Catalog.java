@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +69,8 @@ public final class Catalog implements AutoCloseable {
     private Optional<Tables> tables = Optional.empty();
     private final RunListing listing = new RunListing();
     private @Nullable Set<String> wanted;
+    private Optional<AdmittedListing> admitted = Optional.empty();
+    private volatile @Nullable NavigableSet<String> admittedPaths;
     private Supplier<Collection<String>> earlierInput = List::of;
     private Optional<Future<Disputes>> disputes = Optional.empty();
 
@@ -109,6 +112,44 @@ public final class Catalog implements AutoCloseable {
     /** Takes the listing of a run's first plan. No file that came later is opened or judged. */
     public synchronized void keepTo(Set<String> paths) {
         wanted = Set.copyOf(paths);
+    }
+
+    /** For a run that cannot be bound yet. Nothing is pinned. */
+    public synchronized AdmittedListing list(List<SourceSpec> specs) {
+        foresee(specs);
+        SortedMap<String, AdmittedListing.File> files = new TreeMap<>();
+        SortedMap<String, String> snapshots = new TreeMap<>();
+        for (SourceSpec spec : specs) {
+            if (spec.isTable()) {
+                Tables.Snapshot snapshot = open(spec).snapshot();
+                snapshots.put(snapshot.name(), snapshot.metadataFile());
+            } else if (!spec.published()) {
+                allFilesOf(spec.listsRejects() ? spec.rejecting() : spec)
+                        .forEach(file -> files.merge(file.path(), file, AdmittedListing.File::or));
+            }
+        }
+        return new AdmittedListing(List.copyOf(files.values()), snapshots);
+    }
+
+    /** A file that cannot be read is let pass only in a folder that a filter may still rule out. */
+    private List<AdmittedListing.File> allFilesOf(SourceSpec spec) {
+        SortedMap<String, Survey> bySite = surveyAsListed(requestFor(spec));
+        boolean readsAll = keyFoldersOf(spec).isEmpty();
+        List<AgreedFile> found = settle(
+                spec, bySite, path -> readsAll || HivePartitions.keysOf(path).isEmpty());
+        return Lists.join(
+                Lists.map(found, AdmittedListing.File::of),
+                bySite.values().stream()
+                        .flatMap(survey -> survey.unreadable().stream())
+                        .filter(file -> !file.path().isEmpty())
+                        .map(file -> AdmittedListing.File.unreadable(file.path()))
+                        .toList());
+    }
+
+    /** Has the sources choose among what {@link #list} found, and refuses one whose files have changed since. */
+    public synchronized void keepWithin(AdmittedListing first) {
+        admitted = Optional.of(first);
+        admittedPaths = first.paths();
     }
 
     /** Takes the types of the folders' keys from a run's first plan, so that a later folder has no say in them. */
@@ -191,14 +232,18 @@ public final class Catalog implements AutoCloseable {
     }
 
     private SurveyRequest requestFor(SourceSpec spec) {
-        return new SurveyRequest(input, spec).within(folders.get(spec)).keptTo(wanted);
+        return new SurveyRequest(input, spec).within(folders.get(spec)).keptTo(wanted == null ? admittedPaths : wanted);
+    }
+
+    private Survey surveyOfAllFolders(SourceSpec spec) {
+        return shared.survey(new SurveyRequest(input, spec).keptTo(admittedPaths));
     }
 
     /** Empty if all of its files are to be listed, whatever rows are wanted. */
     public Optional<KeyFolders> keyFoldersOf(SourceSpec spec) {
         return Optional.of(spec)
                 .filter(_ -> !isOnMachines(spec) && KeyFolders.mayHave(spec))
-                .map(_ -> new KeyFolders(shared, input, spec));
+                .map(_ -> new KeyFolders(shared, input, spec, admittedPaths));
     }
 
     /** The source as it would be with this file alone, and the types that its keys have by now. Nothing is pinned. */
@@ -217,7 +262,7 @@ public final class Catalog implements AutoCloseable {
         KeyTypes types = keyTypesOf(spec);
         return Lists.map(
                 Lists.grouped(
-                        shared.survey(new SurveyRequest(input, spec)).files(),
+                        surveyOfAllFolders(spec).files(),
                         file -> List.of(file.layout(), types.kindOf(KeyFolders.folderOf(file.path())))),
                 alike -> alike.getLast().path());
     }
@@ -234,9 +279,7 @@ public final class Catalog implements AutoCloseable {
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
         if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
-            lent.put(
-                    spec,
-                    new LentTypes(Lists.map(read, Layout::keyOf), () -> shared.survey(new SurveyRequest(input, spec))));
+            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec)));
         }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);
@@ -366,17 +409,24 @@ public final class Catalog implements AutoCloseable {
                 Pins.dialectOf(files, none, false));
     }
 
-    private Source admit(SourceSpec spec) {
-        ReadOptions options = new ReadOptions(spec, database);
-        SortedMap<String, Survey> bySite = surveyAsListed(requestFor(spec));
+    /** The files that the surveys give a source, which join the run's listing. */
+    private List<AgreedFile> settle(SourceSpec spec, SortedMap<String, Survey> bySite, Predicate<String> needed) {
         disputes.filter(_ -> isOnMachines(spec)).map(Parallel::await).ifPresent(known -> known.check(input, bySite));
         List<String> holders = isOnMachines(spec) ? List.copyOf(bySite.keySet()) : List.of();
         List<Survey> surveys = List.copyOf(bySite.values());
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
-        AgreedFile.requireReadable(found, surveys, holders, _ -> true);
+        AgreedFile.requireReadable(found, surveys, holders, needed);
+        admitted.ifPresent(first -> first.requireUnchangedIn(found, RunListing.searchedBy(requestFor(spec))));
         listing.add(requestFor(spec), found);
         requireMatches(Glob.allOf(spec), found);
-        Links links = new Links(found);
+        return found;
+    }
+
+    private Source admit(SourceSpec spec) {
+        ReadOptions options = new ReadOptions(spec, database);
+        SortedMap<String, Survey> bySite = surveyAsListed(requestFor(spec));
+        List<Survey> surveys = List.copyOf(bySite.values());
+        Links links = new Links(settle(spec, bySite, _ -> true));
         List<AgreedFile> files = links.files();
         Copies.refusePacked(files);
         HivePartitions.refuseHiddenKeys(files, spec);

@@ -5,15 +5,18 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.site.InputSite;
 import reckon.input.store.Glob;
@@ -34,10 +37,15 @@ public final class KeyFolders {
     private final String root;
     private final SourceSpec spec;
     private final Glob glob;
+    private final @Nullable NavigableSet<String> listed;
     private final Map<String, Level> levels = new ConcurrentHashMap<>();
 
-    /** @param spec one that {@link #mayHave} such folders */
-    KeyFolders(InputSite site, String root, SourceSpec spec) {
+    /**
+     * @param spec one that {@link #mayHave} such folders
+     * @param listed if it is settled which files there are, their paths
+     */
+    KeyFolders(InputSite site, String root, SourceSpec spec, @Nullable NavigableSet<String> listed) {
+        this.listed = listed;
         this.site = site;
         this.root = root;
         this.spec = spec;
@@ -162,8 +170,24 @@ public final class KeyFolders {
     private Level levelOf(String folder) {
         Level known = levels.get(folder);
         if (known == null) {
-            levels.put(folder, site.levelOf(root, spec, folder));
+            levels.put(folder, listed == null ? site.levelOf(root, spec, folder) : levelAmong(listed, folder));
         }
         return Objects.requireNonNull(levels.get(folder));
+    }
+
+    private Level levelAmong(NavigableSet<String> paths, String folder) {
+        String start = folder.isEmpty() ? "" : folder + "/";
+        Set<String> inner = new TreeSet<>();
+        for (String path : paths.subSet(start, start + Character.MAX_VALUE)) {
+            if (glob.matches(path)) {
+                int slash = path.indexOf('/', start.length());
+                if (slash < 0) {
+                    return new Level(List.of(), path, false);
+                }
+                inner.add(path.substring(0, slash));
+            }
+        }
+        return new Level(
+                List.copyOf(inner), null, site.levelOf(root, spec, folder).hasLink());
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.site.InputSite.SurveyRequest;
@@ -50,6 +51,11 @@ final class RunListing {
 
     private final List<Search> searches = new ArrayList<>();
     private final NavigableMap<String, PinnedFile> files = new TreeMap<>();
+
+    /** Whether this search would find a file of some path. */
+    static Predicate<String> searchedBy(SurveyRequest request) {
+        return Search.of(request)::covers;
+    }
 
     /** The paths that the run has for a source, whose own search has found these. */
     Set<String> pathsOf(SurveyRequest request, Set<String> found) {

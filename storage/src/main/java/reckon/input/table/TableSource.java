@@ -70,6 +70,10 @@ public final class TableSource {
         Layout.checkDistinct(Lists.map(snapshot.fields(), TableField::name), snapshot.metadataFile());
     }
 
+    public Tables.Snapshot snapshot() {
+        return snapshot;
+    }
+
     /** Its columns, and no file. */
     public Source outline() {
         return new Source(spec, fields(Map.of()), List.of(), new TreeMap<>());
