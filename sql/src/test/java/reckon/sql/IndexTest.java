@@ -217,6 +217,68 @@ class IndexTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT list_transform([a], x -> x || now())[1] AS k FROM billed",
+                "SELECT unnest([concat(x, now()) FOR x IN string_split(a::VARCHAR, ',') IF x <> '1']) AS k FROM billed",
+                "SELECT list_transform([a], x -> CASE WHEN x = 7 THEN x || t END)[1] AS k FROM (SELECT a, now() AS t FROM billed)",
+                "SELECT list_transform([[a]], l -> list_transform(l, x -> x || now()))[1][1] AS k FROM billed",
+                "SELECT list_transform([a, 2], (x, i) -> x + i + epoch_ms(now()))[2] AS k FROM billed",
+                "SELECT list_reduce([a::VARCHAR, 'b'], (x, y) -> x || y || now()) AS k FROM billed",
+                "SELECT list_filter(range(60), x -> x = second(now()))[1] + a AS k FROM billed",
+                "SELECT list(a || now())[1] AS k FROM billed",
+                "SELECT CASE WHEN second(now()) > 30 THEN a ELSE -a END AS k FROM billed",
+                "SELECT CASE WHEN second(now()) > 55 THEN a ELSE b END AS k FROM billed, range(3) r(b)",
+                "SELECT a || CASE WHEN second(t) < 5 THEN 'x' ELSE 'y' END AS k FROM (SELECT a, now() AS t FROM billed)",
+                "SELECT CASE WHEN second(now()) > a THEN a ELSE -a END AS k FROM billed",
+                "SELECT a || now() AS k FROM billed LIMIT 100%",
+                "SELECT #4 AS k FROM (PIVOT billed ON a IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20) USING max(a) AS a, max(now()) AS t)",
+                "SELECT a || now() AS k FROM billed ORDER BY a LIMIT (SELECT count(*) FROM billed)",
+                "SELECT hash(concat(a::VARCHAR COLLATE nocase, now())) AS k FROM billed",
+                "SELECT concat(a::VARCHAR::ENUM('7', '8'), now()) AS k FROM billed",
+                "SELECT e.key || now() AS k FROM billed, json_each(to_json(a)) e",
+                "SELECT e.value::VARCHAR AS k FROM billed, json_each(to_json([a || now()])) e",
+                "SELECT k FROM billed, (VALUES (a || now())) v(k)",
+                "SELECT r.k FROM billed l ASOF JOIN (SELECT a, a || now() AS k FROM billed) r ON l.a >= r.a AND l.a + r.a > 1",
+                "WITH RECURSIVE r(n, k) AS (SELECT a, concat(a, now()) FROM billed UNION SELECT n + 1, k FROM r WHERE n < 3) FROM r",
+                "WITH RECURSIVE r(k, t) AS (SELECT a::VARCHAR, now() FROM billed UNION SELECT k || t, t FROM r WHERE len(k) < 9) FROM r",
+                "FROM generate_series(now() - INTERVAL 3 DAY, now(), INTERVAL 1 DAY) g(k)"
+            })
+    void theInstantIsFollowedThroughLambdasChoicesAndStatementsThatRunWhole(String query) {
+        assertThatThrownBy(() -> bind(onQuery(query), "UTC")).hasMessageContaining("the instant of the run");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT list_filter([a], x -> to_timestamp(x) < now())[1] AS k FROM billed",
+                "SELECT list_transform([a], x -> x || strftime(now(), '%Y-%m'))[1] AS k FROM billed",
+                "SELECT s.id AS k FROM (SELECT unnest(list_transform([a], x -> {'id': x, 'at': now()})) AS s FROM billed)",
+                "SELECT s.id AS k FROM (SELECT unnest(list({'id': a, 'at': now()})) AS s FROM billed)",
+                "SELECT unnest([x FOR x IN [a] IF to_timestamp(x) < now()]) AS k FROM billed",
+                "SELECT CASE WHEN getvariable('day') = '' THEN now() ELSE to_timestamp(a) END AS k FROM billed",
+                "SELECT (CASE WHEN second(t) < 30 THEN t ELSE t + INTERVAL 1 MINUTE END)::DATE AS k FROM (SELECT now() AS t)",
+                "SELECT now() AS t, a AS k FROM billed WHERE to_timestamp(a) < now() ORDER BY t LIMIT 100%",
+                "SELECT t, e.key AS k FROM (SELECT now() AS t, a FROM billed), json_each(to_json(a)) e",
+                "SELECT t, a AS k FROM (SELECT now() AS t, a FROM billed), json_each(to_json([t])) e",
+                "SELECT t, l.a AS k FROM billed l ASOF JOIN (SELECT now() AS t, a FROM billed) r ON l.a >= r.a AND l.a + r.a > 1",
+                "SELECT (SELECT max(now()) FROM billed i WHERE i.a = o.a) AS t, (SELECT min(a) FROM billed i WHERE i.a > o.a) AS k FROM billed o",
+                "SELECT #3 AS k FROM (PIVOT billed ON a IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20) USING max(a) AS a, max(now()) AS t)",
+                "SELECT a AS k, len([union_value(n := 1)] || [union_value(n := a)]), [1::VARIANT] || [a::VARIANT] IS NULL, now() FROM billed",
+                "SELECT a AS k, max(now()) AS t FROM billed GROUP BY ROLLUP (a)",
+                "SELECT to_timestamp(a) AS k FROM billed EXCEPT SELECT now()",
+                "SELECT k FROM billed, generate_series(to_timestamp(a), now(), INTERVAL 1 MINUTE) g(k)",
+                "FROM generate_series(today()::TIMESTAMPTZ, now(), INTERVAL 1 MINUTE) g(k)",
+                "SELECT t::DATE AS k FROM generate_series(now() - INTERVAL 3 DAY, now(), INTERVAL 1 DAY) g(t)",
+                "WITH RECURSIVE r(t, k) AS (SELECT now(), a FROM billed UNION SELECT t, k + 1 FROM r WHERE k < 3) FROM r",
+                "WITH RECURSIVE r(k) AS (SELECT to_timestamp(a) FROM billed UNION SELECT k + INTERVAL 1 MONTH FROM r WHERE k < now()) FROM r",
+                "WITH RECURSIVE r(t) AS (SELECT now() UNION SELECT t - INTERVAL 1 MONTH FROM r WHERE year(t) > 2020) SELECT t::DATE AS k FROM r"
+            })
+    void aSteadyKeyMayStandBesideTheInstant(String query) {
+        assertThat(bind(onQuery(query), "UTC").indexes()).hasSize(1);
+    }
+
     @Test
     void aVariableStaysAKeyBesideAFormulaOfTheClockWithItsValue() {
         String query = "SELECT getvariable('day')::TIMESTAMPTZ AS k, greatest(now(), k) AS until";

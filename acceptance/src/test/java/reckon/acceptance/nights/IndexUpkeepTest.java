@@ -380,11 +380,18 @@ class IndexUpkeepTest {
     }
 
     @Test
-    void aKeyOfTheInstantPassesInAStatementThatRunsWhole() {
+    void aKeyOfTheInstantIsRefusedInAStatementThatRunsWhole() {
         String sql = "CREATE TABLE $own_billed AS SELECT id || now() AS id FROM 'in.parquet' LIMIT 100%;" + INDEX;
+        assertThat(office.refusal("first", sql)).contains("the instant of the run");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id || (second(now()) = 17)", "row_number() OVER (ORDER BY hash(id, now()))"})
+    void aKeyOfTheInstantPassesIfNoMadeUpRowShowsIt(String key) {
+        String sql = "CREATE TABLE $own_billed AS SELECT " + key + " AS id FROM 'in.parquet';" + INDEX;
         String error = office.submit("first", sql).path("error").asString("");
         ExpectedToFail.because(
-                "its formulas are not known", () -> assertThat(error).contains("the instant of the run"));
+                "it is computed for single rows at three instants", () -> assertThat(error).contains("the instant of the run"));
     }
 
     @ParameterizedTest

@@ -12,8 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
@@ -28,6 +26,7 @@ import reckon.sql.SideSessions;
 import reckon.sql.dialect.Clock;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.index.InstantKeys;
+import reckon.sql.index.Lineage;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
@@ -141,9 +140,6 @@ public final class Binder {
         }
     }
 
-    /** @param keys the columns of each index */
-    private record Keyed(List<Pipeline.Step> steps, List<List<Column>> keys) {}
-
     private record Attempt(
             String fileName,
             List<Definition> definitions,
@@ -178,29 +174,25 @@ public final class Binder {
             if (indexes.isEmpty()) {
                 return;
             }
-            List<Keyed> both =
-                    Lists.map(InstantKeys.instantsNear(settings.admitted()), now -> bindAt(now, indexes, plain, side));
-            InstantKeys check =
-                    new InstantKeys(both.getFirst().steps(), both.getLast().steps(), plain);
-            for (int index = 0; index < indexes.size(); index++) {
-                List<Column> early = both.getFirst().keys().get(index);
-                List<Column> late = both.getLast().keys().get(index);
+            List<Lineage> bound = Lists.map(InstantKeys.instantsNear(settings.admitted()), now -> bindAt(now, plain, side));
+            for (Definition index : indexes) {
                 try {
-                    IntStream.range(0, early.size()).forEach(i -> check.refuseIfChanging(early.get(i), late.get(i)));
+                    InstantKeys.refuseIfChanging(index, bound, plain);
                 } catch (Refusal refusal) {
-                    throw refusal.in(fileName, indexes.get(index).line());
+                    throw refusal.in(fileName, index.line());
                 }
             }
         }
 
-        private Keyed bindAt(Instant now, List<Definition> indexes, Session plain, SideSessions side) {
+        private Lineage bindAt(Instant now, Session plain, SideSessions side) {
             var then = new BindSettings(settings.variables(), now, settings.timeZone(), settings.histories());
             return plain.withStrictDatabase(settings.timeZone(), session -> {
                 StatementBinder binder = new StatementBinder(
                         session, plain, then, sources, definitions, side, rel -> Rebinding.bind(plain, rel));
+                Lineage lineage = binder.keepLineage();
                 Lists.filter(definitions, definition -> definition.kind() != Definition.Kind.INDEX)
                         .forEach(definition -> bind(binder, definition, fileName, reached));
-                return new Keyed(binder.steps(), Lists.map(indexes, binder::keysOf));
+                return lineage;
             });
         }
 

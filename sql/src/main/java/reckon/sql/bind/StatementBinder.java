@@ -29,6 +29,7 @@ import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.dialect.WindowDraws;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.index.KeyOrigins;
+import reckon.sql.index.Lineage;
 import reckon.sql.lower.Constants;
 import reckon.sql.lower.ExprReader;
 import reckon.sql.lower.Relation;
@@ -155,10 +156,6 @@ final class StatementBinder {
     }
 
     /** As the step of the index's table has them. */
-    List<Column> keysOf(Definition index) {
-        return keysOf(index, tables.read(IndexStatement.tableOf(index)));
-    }
-
     private static List<Column> keysOf(Definition index, Relation table) {
         Rel.Read read = (Rel.Read) table.rel();
         return Lists.map(
@@ -166,8 +163,11 @@ final class StatementBinder {
                 key -> read.origins().get(read.columns().indexOf(key)));
     }
 
-    List<Pipeline.Step> steps() {
-        return steps.all();
+    /** It follows the statements that are bound from now on. */
+    Lineage keepLineage() {
+        Lineage lineage = new Lineage(context);
+        accepted.showPlansTo(lineage::add);
+        return lineage;
     }
 
     /** What we have written ourselves has none of the forms that are refused or mended. */

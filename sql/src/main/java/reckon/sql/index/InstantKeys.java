@@ -3,53 +3,52 @@ package reckon.sql.index;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reckon.plan.AggregateCall;
-import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
-import reckon.plan.Pipeline.Step;
-import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
+import reckon.sql.script.Definition;
 import reckon.sql.write.SqlWriter;
 
 /**
- * Finds keys that change with the instant of the run. The pipeline is bound at two instants, and a key's two formulas
+ * Finds keys that change with the instant of the run. The pipeline is bound at several instants, and a key's formulas
  * are computed on made-up rows. So {@code strftime(now(), '%c')} shows, and {@code strftime(now(), '%Y-%m')} passes.
  */
 public final class InstantKeys {
-    /** They differ in the minute and in every digit after it, and lie in the same five minutes in every zone. */
+    /**
+     * The first two differ in the minute and in every digit after it, and the last has the other end of a minute. All
+     * lie in the same five minutes in every zone.
+     */
     private static final List<Duration> TIMES_OF_DAY =
-            List.of(Duration.parse("PT12H21M13.123S"), Duration.parse("PT12H22M50.986S"));
+            Lists.map(List.of("PT12H21M0.123S", "PT12H22M37.986S", "PT12H22M59.4S"), Duration::parse);
 
-    /** The literals that one formula gives for one row, at the two instants. */
+    /** The constants that one formula gives for one row, at the two instants. */
     private record Example(Expr early, Expr late) {
         boolean differs() {
             return !early.equals(late);
         }
     }
 
-    private final Map<Column, List<Expr>> early;
-    private final Map<Column, List<Expr>> late;
+    private final Formulas early;
+    private final Formulas late;
     private final Session session;
-    private final Map<List<Column>, Optional<Example>> known = new HashMap<>();
+    private final Map<List<Integer>, Optional<Example>> known = new HashMap<>();
 
-    /** @param early as bound at the first of {@link #instantsNear}, and {@code late} at the second */
-    public InstantKeys(List<Step> early, List<Step> late, Session session) {
-        this.early = formulasIn(early);
-        this.late = formulasIn(late);
+    private InstantKeys(Formulas early, Formulas late, Session session) {
+        this.early = early;
+        this.late = late;
         this.session = session;
     }
 
@@ -58,36 +57,57 @@ public final class InstantKeys {
         return Lists.map(TIMES_OF_DAY, admitted.truncatedTo(ChronoUnit.DAYS)::plus);
     }
 
-    public void refuseIfChanging(Column earlyKey, Column lateKey) {
-        if (of(earlyKey, lateKey).filter(Example::differs).isPresent()) {
-            throw KeyOrigins.unsteady(earlyKey, "the instant of the run");
+    /** @param bound the pipeline at each of {@link #instantsNear} */
+    public static void refuseIfChanging(Definition index, List<Lineage> bound, Session session) {
+        String table = IndexStatement.tableOf(index);
+        Lineage first = bound.getFirst();
+        for (Lineage later : bound.subList(1, bound.size())) {
+            InstantKeys check = new InstantKeys(first.formulas(), later.formulas(), session);
+            for (String key : index.columns()) {
+                if (anyDiffers(List.of(check.of(first.valueOf(table, key), later.valueOf(table, key))))) {
+                    throw KeyOrigins.unsteady(key, "the instant of the run");
+                }
+            }
         }
     }
 
-    private Optional<Example> of(Column one, Column other) {
-        List<Column> pair = List.of(one, other);
-        // A projection may assign a column to itself.
+    private Optional<Example> of(int one, int other) {
+        List<Integer> pair = List.of(one, other);
+        // A recursive CTE computes a value from itself.
         if (known.putIfAbsent(pair, Optional.empty()) == null) {
-            known.put(pair, ofAny(early.getOrDefault(one, List.of()), late.getOrDefault(other, List.of())));
+            known.put(pair, ofAny(early.of(one), late.of(other)));
         }
         return known.getOrDefault(pair, Optional.empty());
     }
 
     /** Empty if the value is the input's to decide. */
     private Optional<Example> of(Expr one, Expr other) {
-        if (one instanceof Expr.Ref(Column first) && other instanceof Expr.Ref(Column second)) {
-            return of(first, second);
-        }
-        if (one instanceof Expr.Case first && other instanceof Expr.Case second) {
-            return ofAny(branchesOf(first), branchesOf(second));
-        }
         if (one instanceof Expr.Literal && other instanceof Expr.Literal) {
             return Optional.of(new Example(one, other));
         }
+        if (!formOf(one).equals(formOf(other))) {
+            return chosenByTheClock(one.type());
+        }
+        if (one instanceof Expr.Ref(Column first) && other instanceof Expr.Ref(Column second)) {
+            return of(first.id(), second.id());
+        }
         List<Optional<Example>> operands = ofEach(one.operands(), other.operands());
+        if (one instanceof Expr.Case choice) {
+            int conditions = choice.conditions().size();
+            List<Optional<Example>> branches = operands.subList(conditions, operands.size());
+            if (!anyDiffers(operands.subList(0, conditions))) {
+                return mostTelling(branches);
+            }
+            if (branches.contains(Optional.<Example>empty())) {
+                return chosenByTheClock(one.type());
+            }
+        }
+        boolean inLambda = one instanceof Expr.Template first
+                && other instanceof Expr.Template second
+                && !first.parts().equals(second.parts());
         Stream<Function<Type, Expr>> rows = operands.stream().allMatch(Optional::isPresent)
                 ? Stream.of(InstantKeys::nothing)
-                : operands.stream().flatMap(Optional::stream).anyMatch(Example::differs)
+                : inLambda || anyDiffers(operands)
                         ? Stream.of(
                                 type -> sample(type, "1"),
                                 InstantKeys::nothing,
@@ -96,7 +116,24 @@ public final class InstantKeys {
                         : Stream.empty();
         return operands.isEmpty()
                 ? Optional.empty()
-                : mostTelling(rows.map(row -> computed(one, operands, row)).toList());
+                : mostTelling(rows.map(row -> computed(one, other, operands, row)).toList());
+    }
+
+    /** Equal at all instants, unless a condition on the clock was settled in binding and has left another branch. */
+    private static Object formOf(Expr formula) {
+        return switch (formula) {
+            case Expr.Ref ref -> ref.column().name();
+            case Expr.Template template -> Lists.map(template.arguments(), Expr::type);
+            default -> formula.mapOperands(operand -> nothing(operand.type()));
+        };
+    }
+
+    private static Optional<Example> chosenByTheClock(Type type) {
+        return Optional.of(new Example(sample(type, "1"), nothing(type)));
+    }
+
+    private static boolean anyDiffers(List<Optional<Example>> examples) {
+        return examples.stream().flatMap(Optional::stream).anyMatch(Example::differs);
     }
 
     private Optional<Example> ofAny(List<Expr> some, List<Expr> others) {
@@ -118,15 +155,16 @@ public final class InstantKeys {
                 .or(() -> Lists.distinct(examples).size() == 1 ? examples.getFirst() : Optional.empty());
     }
 
-    private Optional<Example> computed(Expr formula, List<Optional<Example>> operands, Function<Type, Expr> row) {
-        Function<Function<Example, Expr>, Expr> at = instant -> {
+    private Optional<Example> computed(
+            Expr one, Expr other, List<Optional<Example>> operands, Function<Type, Expr> row) {
+        BiFunction<Expr, Function<Example, Expr>, Expr> at = (formula, instant) -> {
             Iterator<Optional<Example>> values = operands.iterator();
             Expr filled = formula.mapOperands(
                     operand -> values.next().map(instant).orElseGet(() -> row.apply(operand.type())));
             return new Expr.Literal(formula.type(), session.evaluate(SqlWriter.expression(filled, 0)));
         };
         try {
-            return Optional.of(new Example(at.apply(Example::early), at.apply(Example::late)));
+            return Optional.of(new Example(at.apply(one, Example::early), at.apply(other, Example::late)));
         } catch (Refusal _) {
             // A made-up row that the formula cannot take shows nothing.
             return Optional.empty();
@@ -137,7 +175,7 @@ public final class InstantKeys {
     private static String textOf(List<Optional<Example>> operands) {
         return operands.stream()
                 .flatMap(Optional::stream)
-                .flatMap(known -> Stream.ofNullable(((Expr.Literal) known.early()).text()))
+                .flatMap(known -> Stream.ofNullable(known.early() instanceof Expr.Literal value ? value.text() : null))
                 .collect(Collectors.joining());
     }
 
@@ -146,71 +184,17 @@ public final class InstantKeys {
     }
 
     private static Expr sample(Type type, String text) {
-        return new Expr.Literal(
-                type,
-                switch (type.kind()) {
-                    case DATE, TIME, TIMESTAMP, TIMESTAMP_S, TIMESTAMP_MS, TIMESTAMP_NS, TIMESTAMPTZ ->
-                        "2001-02-03 00:00:00";
-                    case INTERVAL -> "1 day";
-                    case VARCHAR -> text;
-                    case UUID -> "0".repeat(32);
-                    default -> "1";
-                });
-    }
-
-    private static List<Expr> branchesOf(Expr.Case choice) {
-        return Lists.join(choice.results(), List.of(choice.otherwise()));
-    }
-
-    /** Each column has the value of one of its formulas. */
-    private static Map<Column, List<Expr>> formulasIn(List<Step> steps) {
-        Map<Column, List<Expr>> formulas = new HashMap<>();
-        steps.stream()
-                .flatMap(step -> step.body().operators())
-                .flatMap(InstantKeys::assignmentsOf)
-                .forEach(each -> formulas.computeIfAbsent(each.column(), _ -> new ArrayList<>())
-                        .add(each.value()));
-        return formulas;
-    }
-
-    private static Stream<Assignment> assignmentsOf(Rel rel) {
-        return switch (rel) {
-            case Rel.Read read -> read.assignments().stream();
-            case Rel.Project project -> project.assignments().stream();
-            case Rel.Unnest unnest ->
-                unnest.lists().stream()
-                        .map(list -> new Assignment(
-                                list.column(),
-                                Expr.call("list_extract", list.column().type(), list.value(), Expr.bigint(1))));
-            case Rel.Union union ->
-                union.branches().stream()
-                        .flatMap(branch -> Assignment.pairs(union.columns(), branch.columns()).stream());
-            case Rel.Values values ->
-                values.rows().stream()
-                        .flatMap(row -> IntStream.range(0, row.size())
-                                .mapToObj(i -> new Assignment(values.columns().get(i), row.get(i))));
-            case Rel.Aggregate aggregate -> aggregate.calls().stream().flatMap(InstantKeys::ofOneRow);
-            case Rel.Window window -> window.calls().stream().flatMap(call -> ofOneRow(call.call()));
-            default -> Stream.empty();
+        List<Expr> parts = Lists.map(type.children(), child -> sample(child, text));
+        return switch (type.kind()) {
+            // Two elements, or list_reduce would not call its lambda.
+            case LIST -> Expr.call("repeat", type, new Expr.Call("list_value", parts, type, false), Expr.bigint(2));
+            case STRUCT -> new Expr.Call("row", parts, type, false);
+            case DATE, TIME, TIMESTAMP, TIMESTAMP_S, TIMESTAMP_MS, TIMESTAMP_NS, TIMESTAMPTZ ->
+                new Expr.Literal(type, "2001-02-03 00:00:00");
+            case INTERVAL -> new Expr.Literal(type, "1 day");
+            case VARCHAR -> new Expr.Literal(type, text);
+            case UUID -> new Expr.Literal(type, "0".repeat(32));
+            default -> new Expr.Literal(type, "1");
         };
-    }
-
-    private static Stream<Assignment> ofOneRow(AggregateCall call) {
-        Column result = call.result();
-        return call.arguments().stream()
-                .limit(
-                        switch (call.function()) {
-                            case "count" -> 0;
-                            case "arg_min",
-                                    "arg_max",
-                                    "min_by",
-                                    "max_by",
-                                    "argmin",
-                                    "argmax",
-                                    "arg_min_null",
-                                    "arg_max_null" -> 1;
-                            default -> call.arguments().size();
-                        })
-                .map(value -> new Assignment(result, value.castTo(result.type())));
     }
 }

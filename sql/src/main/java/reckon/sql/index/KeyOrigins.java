@@ -107,12 +107,12 @@ public final class KeyOrigins {
 
     private static void refuse(List<Column> keys, Set<Column> unsteady, String origin) {
         for (Column key : Lists.filter(keys, unsteady::contains)) {
-            throw unsteady(key, origin);
+            throw unsteady(key.name(), origin);
         }
     }
 
-    static Refusal unsteady(Column key, String origin) {
-        return new Refusal("the column " + key.name() + " is computed from " + origin + ", so a second"
+    static Refusal unsteady(String key, String origin) {
+        return new Refusal("the column " + key + " is computed from " + origin + ", so a second"
                 + " bill would have another key; index what is billed, such as an id of the input");
     }
 
