@@ -140,7 +140,7 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
 
     private void remade(Run run, FormerCommand.Publish publish) {
         SortedMap<String, Long> counts = new TreeMap<>();
-        run.result().drawn().forEach((name, numbers) -> counts.put(name, numbers.last() - numbers.first() + 1));
+        run.result().drawn().forEach((name, numbers) -> counts.put(name, numbers.count()));
         if (!counts.equals(publish.drawn())) {
             failRemake(run, "It drew %s, and was committed with %s".formatted(publish.drawn(), counts));
             return;

@@ -120,7 +120,7 @@ final class Unpublished {
     /** Only the files change, those of its claims too. A late write could still show the former ones. */
     Reply remade(Run run, Command.Publish publish) {
         SortedMap<String, Long> counts = new TreeMap<>();
-        run.result().drawn().forEach((name, numbers) -> counts.put(name, numbers.last() - numbers.first() + 1));
+        run.result().drawn().forEach((name, numbers) -> counts.put(name, numbers.count()));
         if (!counts.equals(publish.drawn())) {
             return failRemake(run, "It drew %s, and was committed with %s".formatted(publish.drawn(), counts));
         }

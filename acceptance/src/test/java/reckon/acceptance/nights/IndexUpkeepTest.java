@@ -254,7 +254,9 @@ class IndexUpkeepTest {
             LockSupport.parkNanos(Duration.ofMillis(8L * night).toNanos());
             var _ = catchThrowableOfType(ReckonException.class, office::forgetAll);
 
-            assertThat(run.join().has("run_id")).as(run.join()::toString).isTrue();
+            assertThat(run.join().path("run_id").asString(""))
+                    .as(run.join()::toString)
+                    .isNotEmpty();
         }
     }
 
@@ -391,7 +393,8 @@ class IndexUpkeepTest {
         String sql = "CREATE TABLE $own_billed AS SELECT " + key + " AS id FROM 'in.parquet';" + INDEX;
         String error = office.submit("first", sql).path("error").asString("");
         ExpectedToFail.because(
-                "it is computed for single rows at three instants", () -> assertThat(error).contains("the instant of the run"));
+                "it is computed for single rows at three instants",
+                () -> assertThat(error).contains("the instant of the run"));
     }
 
     @ParameterizedTest

@@ -174,7 +174,8 @@ public final class Binder {
             if (indexes.isEmpty()) {
                 return;
             }
-            List<Lineage> bound = Lists.map(InstantKeys.instantsNear(settings.admitted()), now -> bindAt(now, plain, side));
+            List<Lineage> bound =
+                    Lists.map(InstantKeys.instantsNear(settings.admitted()), now -> bindAt(now, plain, side));
             for (Definition index : indexes) {
                 try {
                     InstantKeys.refuseIfChanging(index, bound, plain);

@@ -113,9 +113,8 @@ final class Formulas {
         }
         node.properties().stream()
                 .filter(field -> !field.getKey().equals("function_data"))
-                .flatMap(field -> field.getValue().isArray()
-                        ? field.getValue().valueStream()
-                        : Stream.of(field.getValue()))
+                .flatMap(field ->
+                        field.getValue().isArray() ? field.getValue().valueStream() : Stream.of(field.getValue()))
                 .forEach(part -> setPartsAside(part, scope));
         if (Nodes.type(node).equals("BOUND_COLUMN_REF")) {
             scope.add(valueOf(node, scope));

@@ -116,7 +116,8 @@ public final class InstantKeys {
                         : Stream.empty();
         return operands.isEmpty()
                 ? Optional.empty()
-                : mostTelling(rows.map(row -> computed(one, other, operands, row)).toList());
+                : mostTelling(
+                        rows.map(row -> computed(one, other, operands, row)).toList());
     }
 
     /** Equal at all instants, unless a condition on the clock was settled in binding and has left another branch. */

@@ -65,14 +65,16 @@ public final class Lineage {
             case "DUMMY_SCAN" -> formulas.register(table, List.of(formulas.newValue()));
             case "EMPTY_RESULT" -> Lists.map(Nodes.list(node, "return_types"), _ -> formulas.newValue());
             case "EXPRESSION_GET" -> formulas.register(table, values(node, input));
-            case "PROJECTION" -> formulas.register(table, Lists.map(expressions, each -> formulas.valueOf(each, input)));
+            case "PROJECTION" ->
+                formulas.register(table, Lists.map(expressions, each -> formulas.valueOf(each, input)));
             case "FILTER" -> select(input, node.path("projection_map"));
             case "ORDER_BY" -> select(input, node.path("projections"));
             case "LIMIT", "DISTINCT", "SAMPLE" -> input;
             case "UNNEST" ->
                 Lists.join(
                         input,
-                        formulas.register(node.path("unnest_index"), Lists.map(expressions, each -> element(each, input))));
+                        formulas.register(
+                                node.path("unnest_index"), Lists.map(expressions, each -> element(each, input))));
             case "WINDOW" -> Lists.join(input, results(node, "window_index", input));
             case "AGGREGATE_AND_GROUP_BY" -> aggregate(node, input);
             case "PIVOT" -> formulas.register(node.path("pivot_index"), pivot(node.path("bound_pivot"), input));
@@ -118,7 +120,9 @@ public final class Lineage {
         String query = "(SELECT #%d FROM %s(%s) LIMIT 1)"
                 .formatted(column + 1, Nodes.function(node), Sql.commas(arguments, _ -> "?"));
         return new Expr.Template(
-                List.of(query.split("[?]", -1)), arguments, Formulas.plain(node.path("returned_types").path(column)));
+                List.of(query.split("[?]", -1)),
+                arguments,
+                Formulas.plain(node.path("returned_types").path(column)));
     }
 
     private List<Expr> arguments(JsonNode node, List<Integer> input) {
@@ -126,7 +130,10 @@ public final class Lineage {
             return Lists.map(
                     Nodes.list(node, "parameters"),
                     value -> formulas.read(
-                            JsonNodeFactory.instance.objectNode().put("type", "VALUE_CONSTANT").set("value", value),
+                            JsonNodeFactory.instance
+                                    .objectNode()
+                                    .put("type", "VALUE_CONSTANT")
+                                    .set("value", value),
                             input));
         }
         List<Type> types = Lists.map(Nodes.list(node, "input_table_types"), Formulas::plain);
@@ -181,7 +188,8 @@ public final class Lineage {
         int groups = pivot.path("group_count").asInt(0);
         List<Integer> values = new ArrayList<>(input.subList(0, groups));
         for (int i = groups; i < pivot.path("types").size(); i++) {
-            int list = input.get(groups + (i - groups) % pivot.path("aggregates").size());
+            int list =
+                    input.get(groups + (i - groups) % pivot.path("aggregates").size());
             Type type = Type.listOf(Formulas.plain(pivot.path("types").path(i)));
             values.add(formulas.newValue(Formulas.firstElement(Formulas.ref(list, type))));
         }
@@ -201,8 +209,7 @@ public final class Lineage {
     /** Its values exist before the later branches are read, since those of a recursive one read them. */
     private List<Integer> union(JsonNode node, List<Integer> first) {
         List<Integer> united = formulas.register(
-                node.path("table_index"),
-                Lists.map(first, value -> formulas.newValue(Formulas.same(value))));
+                node.path("table_index"), Lists.map(first, value -> formulas.newValue(Formulas.same(value))));
         Nodes.list(node, "children").stream().skip(1).map(this::read).forEach(branch -> {
             for (int i = 0; i < Math.min(united.size(), branch.size()); i++) {
                 formulas.add(united.get(i), Formulas.same(branch.get(i)));
@@ -215,6 +222,8 @@ public final class Lineage {
     private List<Integer> select(List<Integer> values, JsonNode map) {
         return map.isEmpty()
                 ? values
-                : map.valueStream().map(position -> formulas.at(values, position)).toList();
+                : map.valueStream()
+                        .map(position -> formulas.at(values, position))
+                        .toList();
     }
 }
