@@ -87,7 +87,7 @@ public final class Recovery {
                         () -> new UnrecordedCommits(term, survey)
                                 .settle(choices, objection instanceof Standing.Unseen)))
                 .then(_ -> Later.onlyIf(hasGoneBack(objection), this::takeNewId))
-                .then(_ -> Later.until(() -> tryTakeOver(used)))
+                .then(_ -> Later.until(() -> tryTakeOver(used, choices.acceptLoss())))
                 .then(this::finishWarehouse)
                 .then(this::teachLedger)
                 .map(_ -> runIds(news).size());
@@ -135,8 +135,9 @@ public final class Recovery {
         });
     }
 
-    private Later<Optional<Takeover>> tryTakeOver(Function<LedgerView, SortedMap<String, Long>> used) {
+    private Later<Optional<Takeover>> tryTakeOver(Function<LedgerView, SortedMap<String, Long>> used, boolean acceptLoss) {
         return term.ask(new Request.ReadLogbook(null))
+                .map(before -> acceptLoss ? before : requireWhole(before))
                 .then(before -> term.ask(new Request.ReadContents())
                         .then(contents -> term.confirm()
                                 .then(_ -> term.ask(term.read(view -> {
@@ -148,6 +149,14 @@ public final class Recovery {
                                             endsOf(view.unknownOf(contents.receipts()), used.apply(view)));
                                 }))))
                         .map(taken -> taken.map(entry -> new Takeover(before, entry))));
+    }
+
+    /** The takeover gives up what its reading lacks, and a restore may have gone on since the survey. */
+    private Logbook.Reading requireWhole(Logbook.Reading reading) {
+        survey.newLossIn(reading).ifPresent(loss -> {
+            throw refusal(loss);
+        });
+        return reading;
     }
 
     /** Gives the last entry. */

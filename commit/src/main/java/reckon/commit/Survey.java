@@ -192,18 +192,32 @@ public record Survey(
         return known == null || behind(new Contents(List.of(), List.of()), view).isPresent();
     }
 
-    private Optional<String> unseen() {
-        Logbook.Entry last = logbook.last();
-        if (!logbook.damage().isEmpty()) {
+    /** What a later reading of the whole logbook lacks, from the ledger's latest entry on. */
+    Optional<String> newLossIn(Logbook.Reading whole) {
+        Logbook.Entry last = whole.last();
+        boolean isSound = whole.holesSince(known).isEmpty()
+                && whole.length() == (last == null ? 0 : last.mark().entry());
+        return isSound ? Optional.empty() : lossIn(whole);
+    }
+
+    private Optional<String> lossIn(Logbook.Reading reading) {
+        if (!reading.damage().isEmpty()) {
             return Optional.of("in the logbook of the warehouse %s, %s. Restore that file, or run %s"
-                    .formatted(address, logbook.damage().getFirst(), ACCEPT_LOSS));
+                    .formatted(address, reading.damage().getFirst(), ACCEPT_LOSS));
         }
-        List<Long> holes = logbook.holesSince(known);
-        if (!holes.isEmpty()) {
-            return Optional.of(
-                    "the logbook of the warehouse %s lacks entry %d, so its copy or restore is not complete. Complete it, or run %s"
-                            .formatted(address, holes.getFirst(), ACCEPT_LOSS));
-        }
+        return reading.holesSince(known).stream()
+                .findFirst()
+                .map(hole ->
+                        "the logbook of the warehouse %s lacks entry %d, so its copy or restore is not complete. Complete it, or run %s"
+                                .formatted(address, hole, ACCEPT_LOSS));
+    }
+
+    private Optional<String> unseen() {
+        return lossIn(logbook).or(this::unlessOwn);
+    }
+
+    private Optional<String> unlessOwn() {
+        Logbook.Entry last = logbook.last();
         if (known == null) {
             return last == null && contents.receipts().isEmpty() ? unlessNew() : Optional.empty();
         }

@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -163,19 +164,15 @@ public final class Logbook {
     /** The entries from the known one on, and the last in any case. All of them if none of this logbook is known. */
     public Reading read(@Nullable WarehouseMark known) {
         String id = identity().orElse("");
-        SortedMap<Long, String> own = new TreeMap<>();
         List<String> names = new ArrayList<>();
-        for (String name : namesFor(known, id)) {
-            Matcher parts = NAME.matcher(name);
-            if (parts.matches() && parts.group(1).equals(id)) {
-                own.put(Long.valueOf(parts.group(2)), name);
-            } else if (parts.matches()) {
-                names.add(name);
-            }
-        }
+        SortedMap<Long, String> own = list(known, id, names::add);
         long length = own.isEmpty() ? 0 : own.lastKey();
-        names.addAll(own.tailMap(known != null && known.warehouseId().equals(id) ? Math.min(known.entry(), length) : 0)
-                .values());
+        long first = known != null && known.warehouseId().equals(id) ? Math.min(known.entry(), length) : 1;
+        if (length > 0 && own.tailMap(first).size() <= length - first) {
+            // A folder's listing can show an entry that came meanwhile, and not the one before. By now both are there.
+            own.putAll(list(known, id, _ -> {}).headMap(length));
+        }
+        names.addAll(own.tailMap(first).values());
         SortedMap<String, String> damage = new ConcurrentSkipListMap<>();
         List<Entry> entries = Requests.forEach(names, name -> unlessDamaged(name, damage)).stream()
                 .flatMap(Optional::stream)
@@ -184,6 +181,20 @@ public final class Logbook {
         Entry last =
                 entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
         return new Reading(entries, last, length, List.copyOf(damage.values()));
+    }
+
+    /** @param onForeign is given the entries of other warehouses */
+    private SortedMap<Long, String> list(@Nullable WarehouseMark known, String id, Consumer<String> onForeign) {
+        SortedMap<Long, String> own = new TreeMap<>();
+        for (String name : namesFor(known, id)) {
+            Matcher parts = NAME.matcher(name);
+            if (parts.matches() && parts.group(1).equals(id)) {
+                own.put(Long.valueOf(parts.group(2)), name);
+            } else if (parts.matches()) {
+                onForeign.accept(name);
+            }
+        }
+        return own;
     }
 
     /** Of a long logbook that still has the known entry, only the end is listed. */
