@@ -82,7 +82,8 @@ class FormerLogTest {
                 "format-6",
                 "0.12.0",
                 "format-7",
-                "0.13.0"
+                "0.13.0",
+                "0.14.0"
             })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
@@ -233,6 +234,17 @@ class FormerLogTest {
                             .map(pattern -> new Amendment.Scope(
                                     pattern, List.of("invoices"), List.of("INV"), List.of(), List.of("ids")))
                             .toList());
+        }
+    }
+
+    @Test
+    void soDoesTheSkipOfRelease0140() throws IOException {
+        var scope = new Amendment.Scope("fees-*", List.of("invoices"), List.of("INV"), List.of(), List.of("ids"));
+        List<LogEntryProto> entries = entriesOf("0.14.0");
+        for (Log log : List.of(fromSnapshot("0.14.0", entries), replay(entries))) {
+            assertThat(log.view().amendments())
+                    .flatExtracting(Amendment.Batch::amendments)
+                    .containsExactly(new Amendment.Skipped("fees-1", "ids", scope));
         }
     }
 

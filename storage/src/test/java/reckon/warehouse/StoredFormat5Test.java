@@ -51,6 +51,32 @@ class StoredFormat5Test {
     }
 
     @Test
+    void readsTheSkipAndTheUnevenPartsOfRelease0140() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/release-0.14.0/warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.contents().damaged()).isEmpty();
+        assertThat(warehouse.receipts()).hasSize(4).allMatch(warehouse::shows);
+        Logbook.Reading logbook = new Logbook(warehouse).read(null);
+        assertThat(logbook.holesSince(null)).isEmpty();
+        assertThat(logbook.series()).isEqualTo(Map.of("INV", 6L, "PAD", 52L));
+        var scope = new Amendment.Scope("fees-*", List.of("invoices"), List.of("INV"), List.of(), List.of("ids"));
+        assertThat(logbook.amendments())
+                .flatExtracting(Amendment.Batch::amendments)
+                .containsExactly(new Amendment.Skipped("fees-1", "ids", scope));
+
+        Receipt scans = warehouse.find("scans").orElseThrow().receipt();
+        InputRecord.File file = warehouse
+                .records()
+                .parse(scans.profile().night().input(), in -> InputRecord.decode(in.readAllBytes()))
+                .orElseThrow()
+                .files()
+                .getFirst();
+        assertThat(file.reads())
+                .extracting(read -> read.partSizes(file.bytes()))
+                .containsOnly(List.of(5L << 20, 6L << 20, file.bytes() - (11L << 20)));
+    }
+
+    @Test
     void readsTheRunsAndSkipsOfRelease0130() throws IOException {
         PathUtils.copyDirectory(Path.of("src/test/resources/release-0.13.0/warehouse"), folder);
         Warehouse warehouse = Warehouse.open(folder.toString());

@@ -232,6 +232,16 @@ class NamespacesTest {
     }
 
     @Test
+    void knowsWhichNamespacesRelease0140DroppedAndCreatedAgain(@TempDir Path copy) throws IOException {
+        FileUtils.copyDirectory(new File("../storage/src/test/resources/release-0.14.0/warehouse"), copy.toFile());
+        warehouse = copy;
+
+        assertThat(newLeader().refresh())
+                .extracting(namespace -> namespace.name() + " " + namespace.pattern())
+                .containsExactly("billing night-*");
+    }
+
+    @Test
     void servesTheNamespaceOfRelease0110WithItsSnapshots() throws IOException {
         Path sample = Path.of("src/test/resources/release-0.11.0");
         byte[] definition = Files.readAllBytes(sample.resolve("namespace"));
