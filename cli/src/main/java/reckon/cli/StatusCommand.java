@@ -70,7 +70,7 @@ final class StatusCommand implements Callable<Integer> {
 
     private static String describe(ClusterView view) {
         List<String> lines = new ArrayList<>();
-        view.warehouseProblem().ifPresent(problem -> lines.add("Nothing can be published: " + problem));
+        view.warehouseProblem().ifPresent(lines::add);
         lines.add("Nodes");
         for (ClusterView.Node node : view.nodes()) {
             String state = node.leader() && node.alive()

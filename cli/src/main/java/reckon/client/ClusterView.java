@@ -107,9 +107,14 @@ public record ClusterView(
         return new ClusterView(majority, error, newNodes, runs, refusals, series, namespaces, warehouse);
     }
 
-    /** Why nothing can be published. */
+    /** A sentence on why some run, or every one, cannot be published. */
     public Optional<String> warehouseProblem() {
-        return Optional.ofNullable(warehouse).map(known -> known.path("problem").asString(null));
+        return Optional.ofNullable(warehouse)
+                .filter(known -> known.hasNonNull("problem"))
+                .map(known -> (known.path("in_step").asBoolean(false)
+                                ? "Publishing is held up: "
+                                : "Nothing can be published: ")
+                        + known.path("problem").asString());
     }
 
     private static CompletableFuture<Node> ask(Endpoint endpoint) {

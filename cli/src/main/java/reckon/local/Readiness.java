@@ -55,7 +55,7 @@ final class Readiness {
                     .filter(node -> !isReady(node, view) && (problem.isEmpty() || !isKeptOut(node, view)))
                     .findFirst();
             if (late.isEmpty()) {
-                problem.ifPresent(text -> System.err.println("reckon: nothing can be published: " + text));
+                problem.ifPresent(text -> System.err.println("reckon: " + text));
                 return;
             }
             // Only when all have started and none can go on is there nothing to wait for.

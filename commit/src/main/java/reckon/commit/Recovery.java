@@ -135,7 +135,8 @@ public final class Recovery {
         });
     }
 
-    private Later<Optional<Takeover>> tryTakeOver(Function<LedgerView, SortedMap<String, Long>> used, boolean acceptLoss) {
+    private Later<Optional<Takeover>> tryTakeOver(
+            Function<LedgerView, SortedMap<String, Long>> used, boolean acceptLoss) {
         return term.ask(new Request.ReadLogbook(null))
                 .map(before -> acceptLoss ? before : requireWhole(before))
                 .then(before -> term.ask(new Request.ReadContents())

@@ -23,13 +23,15 @@ public record ClusterStatus(
         @Nullable String error) {
     /**
      * @param id null until the ledger has taken the warehouse over
-     * @param problem why nothing can be published
+     * @param problem why some run, or every one, cannot be published
+     * @param inStep whether it is known to be this ledger's, and neither ahead of it nor behind. Else nothing is published.
      */
     public record Warehouse(
             String address,
             @Nullable String id,
             long epoch,
-            @Nullable String problem) {}
+            @Nullable String problem,
+            boolean inStep) {}
 
     /** One of the latest submissions that were turned away, also under a key that has a run. */
     public record Refusal(String key, String submitted, String error) {}

@@ -18,6 +18,7 @@ import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.commit.RecordedNumbers;
 import reckon.coordinator.admission.Ticket;
+import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
@@ -101,22 +102,23 @@ record StatusApi(
                         .toList(),
                 leader.publisher().asFarAsRecorded(recorded.shown(read.series(), read.runs())),
                 leader.catalog().lastKnown(),
-                warehouse(leader.publisher()
-                        .problem()
-                        .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
+                warehouse(leader.publisher()),
                 outdated.map(_ -> leader.publisher().isBehind()
                                 ? "the ledger is behind its warehouse"
                                 : "the ledger has not been compared with its warehouse since the start")
                         .orElse(null));
     }
 
-    private ClusterStatus.Warehouse warehouse(Optional<String> problem) {
+    private ClusterStatus.Warehouse warehouse(Publisher publisher) {
+        Optional<String> problem =
+                publisher.problem().or(() -> publisher.obstacle().map("waiting for "::concat));
         Optional<WarehouseMark> mark = services.majority().read(LedgerView::warehouse);
         return new ClusterStatus.Warehouse(
                 services.warehouseAddress(),
                 mark.map(WarehouseMark::warehouseId).orElse(null),
                 mark.map(WarehouseMark::epoch).orElse(0L),
-                problem.orElse(null));
+                problem.orElse(null),
+                publisher.isInStep());
     }
 
     /** One for each key. A submission that is being planned takes the place of its key's failed run. */

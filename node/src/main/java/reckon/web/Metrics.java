@@ -56,7 +56,10 @@ public final class Metrics {
         gauge("workers_kept_out", "Of those, the ones that do not see the warehouse", (double) status.workers().stream()
                 .filter(worker -> worker.waitingFor() != null)
                 .count());
-        gauge("warehouse_ok", "1 if runs can be published", status.warehouse().problem() == null ? 1 : 0);
+        gauge(
+                "warehouse_ok",
+                "1 if all runs can be published",
+                status.warehouse().problem() == null ? 1 : 0);
         gauge(
                 "slots",
                 "Slots of the workers that answer",

@@ -96,7 +96,7 @@ export interface Status {
   runs: Run[];
   refusals: { key: string; submitted: string; error: string }[];
   series: Record<string, number>;
-  warehouse?: { problem?: string };
+  warehouse?: { problem?: string; in_step: boolean };
 }
 
 export interface Edge {

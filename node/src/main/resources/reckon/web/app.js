@@ -69,7 +69,8 @@ async function draw() {
   const named = page === "tokens" ? await attempt("/v1/tokens") : undefined;
   coordinators = status.coordinators;
   const problem = status.warehouse?.problem;
-  element("trouble").textContent = problem ? `Nothing can be published: ${problem}` : "";
+  const extent = status.warehouse?.in_step ? "Publishing is held up" : "Nothing can be published";
+  element("trouble").textContent = problem ? `${extent}: ${problem}` : "";
   // Redrawing what has not changed would drop the reader's selection and tooltips.
   const state = JSON.stringify([
     hash,

@@ -74,10 +74,10 @@ class GrowingLogbookTest {
         @Override
         public Warehouse open() {
             AtomicInteger listings = new AtomicInteger();
-            UnaryOperator<Object> listed = names ->
-                    names.toString().contains("log-") && lacksEntry3.test(listings.incrementAndGet())
-                            ? Lists.filter((List<?>) names, name -> !name.toString().endsWith("0003.json"))
-                            : names;
+            UnaryOperator<Object> listed = names -> names.toString().contains("log-")
+                            && lacksEntry3.test(listings.incrementAndGet())
+                    ? Lists.filter((List<?>) names, name -> !name.toString().endsWith("0003.json"))
+                    : names;
             return altering(
                     Warehouse.class,
                     real.open(),
@@ -86,14 +86,15 @@ class GrowingLogbookTest {
         }
 
         private static <T> T altering(Class<T> type, T target, String name, UnaryOperator<Object> change) {
-            return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, given) -> {
-                try {
-                    Object answer = method.invoke(target, given);
-                    return method.getName().equals(name) ? change.apply(answer) : answer;
-                } catch (InvocationTargetException e) {
-                    throw e.getCause();
-                }
-            }));
+            return type.cast(Proxy.newProxyInstance(
+                    type.getClassLoader(), new Class<?>[] {type}, (_, method, given) -> {
+                        try {
+                            Object answer = method.invoke(target, given);
+                            return method.getName().equals(name) ? change.apply(answer) : answer;
+                        } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                        }
+                    }));
         }
 
         @Override

@@ -113,6 +113,9 @@ class LostStagingTest {
                     .contains("monday.csv");
             assertThat(cluster.status().path("warehouse").path("problem").asString(""))
                     .contains("reckon void monday");
+            assertThat(cluster.call("status").out())
+                    .contains("Publishing is held up: waiting for an operator: run 'monday'")
+                    .doesNotContain("Nothing can be published");
             assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
                     .hasMessageContaining("cannot be made void");
 
