@@ -85,10 +85,8 @@ class KnownInputIssuesTest {
             var declared = engine.run(sql.formatted(", dateformat = '%m/%d/%y'"), InProcess.OPTIONS);
             assertThat(RunningCluster.rows("FROM '" + declared.output() + "/t/*.parquet'"))
                     .containsExactlyInAnyOrder("2027-01-04", "2027-01-05");
-            ExpectedToFail.because(
-                    "only a year of four digits counts as a spelling in doubt",
-                    () -> assertThatThrownBy(() -> engine.run(sql.formatted(""), InProcess.OPTIONS))
-                            .hasMessageContaining("dateformat"));
+            assertThatThrownBy(() -> engine.run(sql.formatted(""), InProcess.OPTIONS))
+                    .hasMessageContaining("dateformat");
         }
     }
 

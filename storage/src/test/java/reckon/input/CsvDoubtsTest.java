@@ -6,6 +6,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +30,7 @@ class CsvDoubtsTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"99/99/9999", "31/02/2027", "13/00/2027", "13/01-2027", "13/01/20277"})
+    @ValueSource(strings = {"99/99/9999", "31/02/2027", "13/00/2027", "13/01/20277"})
     void anImpossibleDateShowsNoOrder(String bad) throws IOException {
         assertThat(read("id,v\n1," + bad + "\n2,01/04/2027\n3,01/13/2027\n", DATES))
                 .containsExactly(january(4), january(13));
@@ -119,6 +120,85 @@ class CsvDoubtsTest extends InputFixture {
                 .containsExactly(january(4));
         assertThat(read("id;v\n1;7.50\n2;1.255\n3;8.00\n", "types", "{v: 'DECIMAL(9,2)'}", "store_rejects", "true"))
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "01/04/27",
+                "1/13/27",
+                "04.01.27",
+                "27-01-04",
+                "2027.01.04",
+                "4. 1. 2027",
+                "13/01-2027",
+                "20270104",
+                "20270104T101500",
+                "1799020800",
+                "4-Jan-27",
+                "04JAN2027",
+                "Jan 4, 2027",
+                "Mon Jan 4 10:15:00 CET 2027",
+                "04/Jan/2027:10:15:00",
+                "2027年1月4日",
+                "1/4/27 3:15 PM",
+                "2027-01-04-10.15.00",
+                "2027-01-04 10:15:00+02"
+            })
+    void onlyAFormatMakesARejectOfADateInAnotherSpelling(String date) throws IOException {
+        String text = "id;v\n1;2027-01-04\n2;" + date + "\n";
+        assertFails(DATA, () -> read(text, DATES), "line 3", "dateformat");
+        assertThat(rejecting(text, "DATE", "dateformat", "'%Y-%m-%d'")).containsExactly(january(4));
+        assertFails(DATA, () -> rejecting(text, "TIMESTAMP"), "line 3", "timestampformat");
+        assertThat(rejecting(text, "TIMESTAMP", "timestampformat", "'%Y-%m-%d %H:%M:%S'"))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            12,50    |     | decimal_separator | ','  | 1250   | '.'
+            1,250.00 |     | thousands         | ','  | 125000 | ''
+            1 250.00 | '.' | thousands         | ' '  | 125000 | ''
+            1.250,00 | ',' | thousands         | '.'  | 125000 | ''
+            """)
+    void onlyAnOptionMakesARejectOfANumberInAnotherSpelling(
+            String number, String point, String option, String reading, String cents, String refusing)
+            throws IOException {
+        String text = "id\tv\n1\t7\n2\t" + number + "\n";
+        String[] given = point == null ? new String[0] : new String[] {"decimal_separator", point};
+        assertFails(DATA, () -> rejecting(text, "DECIMAL(9,2)", given), "line 3", "no reject without " + option);
+        assertThat(rejecting(text, "DECIMAL(9,2)", with(given, option, reading))).containsExactly("700", cents);
+        assertThat(rejecting(text, "DECIMAL(9,2)", with(given, option, refusing))).containsExactly("700");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12.5", "007", "12345678901234567890"})
+    void aDetectedTypeMakesNoRejectOfANumber(String number) throws IOException {
+        String text = "id,v\n" + "1,7\n".repeat(30_000);
+        assertFails(DATA, () -> read(text + "2," + number, "store_rejects", "true"), "line 30002", "types");
+        assertThat(read(text + "2,12kg", "store_rejects", "true")).hasSize(30_000);
+        assertThat(rejecting(text + "2," + number, "DECIMAL(30,1)")).hasSize(30_001);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DATE         | n/a~0~17~12.50~00000000~99999999~0000-00-00~2027-02-30~2027-13-01~2027-01~2027-01-0x~20277-01-04~32/13/27~see note 3
+            TIMESTAMP    | 10:15~2027-01-04 25:00:00~2027-01-04 10:61~2027-02-30 10:00:00 UTC~2027-13-01T10:00:00Z
+            INTEGER      | 1.5~12,50~3000000000~12kg~1,2,3~-
+            DECIMAL(9,2) | 1.2345~1,2345~1.2.3~12 5~2027-01-04~1.23457E+17
+            """)
+    void whatNoOptionWouldReadStaysAReject(String type, String values) throws IOException {
+        String sound = type.matches("DATE|TIMESTAMP") ? "2027-01-04" : "7";
+        assertThat(rejecting("id;v\n1;" + sound + "\n2;" + values.replace("~", "\n2;") + "\n", type))
+                .hasSize(1);
+    }
+
+    private List<String> rejecting(String text, String type, String... options) throws IOException {
+        return read(text, with(options, "types", "{v: '" + type + "'}", "store_rejects", "true"));
+    }
+
+    private static String[] with(String[] options, String... more) {
+        return Stream.concat(Stream.of(options), Stream.of(more)).toArray(String[]::new);
     }
 
     @Test

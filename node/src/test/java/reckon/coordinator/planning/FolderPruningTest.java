@@ -244,6 +244,41 @@ class FolderPruningTest {
     }
 
     @Test
+    void aFolderThatCannotBeExaminedDoesNotPassForAnEmptyOne() throws IOException, SQLException {
+        String far = "e/" + "d".repeat(200).concat("/").repeat(19);
+        far += "n".repeat(3_990 - input.resolve(far).toString().length());
+        String unseen = "p=1/depot=K" + "7".repeat(200);
+        write("n/" + unseen, "unseen", "1 AS id");
+        write("n/p=1/depot=8", "old", "1 AS id");
+        write("n/p=2/depot=7", "new", "1 AS id");
+        // Not even root can examine a path of over 4,096 bytes.
+        Files.createDirectories(input.resolve(far).getParent());
+        Files.move(input.resolve("e/n"), input.resolve(far));
+        try {
+            String source = " FROM read_parquet('" + far + "/*/*/*.parquet'";
+            assertThatThrownBy(() -> pinned("SELECT depot" + source + ") WHERE p = 2"))
+                    .hasMessageContaining(unseen);
+            assertThatThrownBy(() -> pinned("SELECT *" + source + ") WHERE p = 2"))
+                    .hasMessageContaining(unseen);
+            String declared = "SELECT depot" + source + ", hive_types = {depot: 'VARCHAR'}) WHERE ";
+            assertThatThrownBy(() -> pinned(declared + "depot <> '7'")).hasMessageContaining(unseen);
+            assertThat(namesIn(pinned(declared + "p = 2"))).isEqualTo("new");
+            Files.move(input.resolve(far + "/p=1"), input.resolve(far + "/p=3"));
+            assertThat(namesIn(pinned("SELECT id" + source + ") WHERE p = 2"))).isEqualTo("new");
+        } finally {
+            Files.move(input.resolve(far), input.resolve("e/n"));
+        }
+    }
+
+    @Test
+    void aLinkThatLeadsNowhereIsNoFolder() throws IOException {
+        Path day = input.resolve("e/day=2027-01-02");
+        Files.createSymbolicLink(day.resolve("gone"), Path.of("nothing"));
+        Files.createSymbolicLink(day.resolve("loop"), Path.of("loop"));
+        assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02'"))).isEqualTo("2a 2b");
+    }
+
+    @Test
     void aNullKeyStays() throws IOException, SQLException {
         write("day=2027-01-02/zone=NULL", "2n", "1 AS id");
         assertThat(namesIn(pinned("FROM $e WHERE day = '2027-01-02' AND zone IS NULL")))

@@ -171,9 +171,13 @@ final class ColumnReader {
         }
     }
 
-    /** Of a row that does not fit. */
-    boolean castsDoubtOnOthers(int row) {
-        return textType.castsDoubtOnOthers(textOf(row));
+    /** The failure for a row that does not fit, if it may be sound all the same. */
+    Optional<BadRecord> doubtOf(int row, BadRecord record, CsvDialect.Rules rules) {
+        String text = textOf(row);
+        return textType.hasDoubtfulPoint(text)
+                ? Optional.of(record)
+                : textType.settlingOption(text, Objects.requireNonNullElse(rules.numberOptions(), List.of()))
+                        .map(option -> record.and("It may be sound, so it is no reject without " + option));
     }
 
     private String textOf(int row) {

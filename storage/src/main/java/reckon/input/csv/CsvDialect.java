@@ -24,6 +24,7 @@ public record CsvDialect(
      *
      * @param escape as it is given, if it is
      * @param onlyRecords whether the pipeline says that no line is a total, a note or another header. Null in plans of 0.5.0.
+     * @param numberOptions those of decimal_separator and thousands that it gives. Null in plans before 0.15.0.
      */
     public record Rules(
             String encoding,
@@ -32,7 +33,8 @@ public record CsvDialect(
             boolean nullPadding,
             Rejects rejects,
             @Nullable String escape,
-            @Nullable Boolean onlyRecords) {}
+            @Nullable Boolean onlyRecords,
+            @Nullable List<String> numberOptions) {}
 
     /** What a scan does with a bad record. */
     public enum Rejects {
@@ -59,7 +61,8 @@ public record CsvDialect(
                 rules.nullPadding,
                 Rejects.LIST,
                 rules.escape,
-                rules.onlyRecords);
+                rules.onlyRecords,
+                rules.numberOptions);
         return new CsvDialect(syntax, header, startsWithWords, skipped, firstRecord, columns, listing);
     }
 }

@@ -11,6 +11,7 @@ import reckon.input.text.DayOrder;
 import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;
 import reckon.input.text.TypeDetection;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 
@@ -55,6 +56,7 @@ public record CsvOptions(
                 Math.min(MAX_LINE_BYTES, number(given, "max_line_size", DEFAULT_MAX_LINE_BYTES)),
                 false,
                 false);
+        List<String> numberOptions = Lists.filter(List.of("decimal_separator", "thousands"), given::has);
         CsvDialect.Rules rules = new CsvDialect.Rules(
                 CsvFile.charsetNamed(given.text("encoding", "utf-8")).name(),
                 given.has("nullstr") ? given.texts("nullstr") : List.of(""),
@@ -62,7 +64,8 @@ public record CsvOptions(
                 given.flag("null_padding", false),
                 given.flag("store_rejects", false) ? CsvDialect.Rejects.SKIP : CsvDialect.Rejects.FAIL,
                 given.has("escape") ? given.text("escape", "") : null,
-                given.flag("only_records", false));
+                given.flag("only_records", false),
+                numberOptions);
         return new CsvOptions(
                 syntax,
                 delimiters(given),
@@ -70,7 +73,7 @@ public record CsvOptions(
                 number(given, "skip", 0),
                 new ColumnNames(given),
                 spelling(given),
-                given.has("decimal_separator") || given.has("thousands"),
+                !numberOptions.isEmpty(),
                 candidates(given),
                 given.text("sample_size", "").equals("-1")
                         ? Integer.MAX_VALUE

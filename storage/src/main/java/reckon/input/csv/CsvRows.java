@@ -234,8 +234,8 @@ final class CsvRows implements FileRows {
             if (!converted.get(position)) {
                 converted.set(position);
                 reader.read(rows, count, (row, record) -> {
-                    if (reader.castsDoubtOnOthers(row)) {
-                        fail(record);
+                    if (storesRejects()) {
+                        reader.doubtOf(row, record, dialect.rules()).ifPresent(this::fail);
                     }
                     misfits.add(row, record);
                 });

@@ -13,13 +13,7 @@ public enum DayOrder {
     /** Some dates show one order and some the other, so none can be trusted. */
     BOTH;
 
-    private static final Pattern OPEN = Pattern.compile(" *(0?[1-9]|1[0-2])([-/])(0?[1-9]|1[0-2])\\2\\d{4}([ T].*)?");
     private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)([-/.])(\\d\\d?)\\2(\\d{4})([ T].*)?");
-
-    /** Whether it is a date in either order. */
-    static boolean isOpen(String text) {
-        return OPEN.matcher(text).matches();
-    }
 
     /** What the valid dates with a day above 12 show. */
     public static DayOrder shownBy(Iterator<String> texts) {
@@ -32,12 +26,6 @@ public enum DayOrder {
             }
         }
         return order;
-    }
-
-    /** Whether the text is a date only in another order than this. One with dots is taken to have its day first. */
-    boolean isContradictedBy(String text) {
-        Matcher date = YEAR_LAST.matcher(text);
-        return date.matches() && (hasDots(date) ? DAY_FIRST : this).and(shownBy(date)) == BOTH;
     }
 
     private DayOrder and(DayOrder other) {

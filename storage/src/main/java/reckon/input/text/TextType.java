@@ -2,10 +2,12 @@ package reckon.input.text;
 
 import static reckon.input.text.UsualValues.UNUSUAL;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Type;
 
@@ -21,8 +23,11 @@ public final class TextType {
     private static final Pattern INTERVAL = Pattern.compile(
             "(?=.{1,200}$)(-?\\d+(\\.\\d+)? *\\p{Alpha}+ *)*+(-?\\d+:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?|ago)?");
 
+    private static final Type WIDE_DECIMAL = Type.decimal(38, 9);
+
     private final Type type;
     private final Spelling spelling;
+    private final Strictness strictness;
     private final byte point;
     private final boolean readsIso;
     /** An exact number of so many surely fits. */
@@ -33,6 +38,7 @@ public final class TextType {
     TextType(Type type, Spelling spelling, Strictness strictness) {
         this.type = type;
         this.spelling = spelling;
+        this.strictness = strictness;
         // No text has a zero, so a point that is in doubt is never usual.
         point = spelling.doubt().holdsFor(type) ? 0 : (byte) spelling.point();
         readsIso = TimeText.readsIso(type, spelling);
@@ -76,12 +82,30 @@ public final class TextType {
         return Optional.ofNullable(reader.apply(verbatim ? text : text.strip()));
     }
 
-    /** Whether a text that does not fit may be sound, or shows that others of its column may have been misread. */
-    public boolean castsDoubtOnOthers(String text) {
-        return hasDate() ? TimeText.putsOrderInDoubt(type, spelling, text) : hasDoubtfulPoint(text);
+    /**
+     * The option without which a text that does not fit may still be sound.
+     *
+     * @param given those of decimal_separator and thousands that the pipeline gives
+     */
+    public Optional<String> settlingOption(String text, List<String> given) {
+        if (hasDate()) {
+            return TimeText.missingFormat(type, spelling).filter(_ -> OtherSpellings.mayBeDate(text));
+        }
+        if (!(type.isExact() || type.isFloatingPoint()) || text.chars().noneMatch(Character::isDigit)) {
+            return Optional.empty();
+        }
+        if (strictness == Strictness.DECLARED) {
+            // A number in the file's own spelling is only too large or too fine for its type.
+            return OtherSpellings.optionForNumber(text.strip(), type, spelling, given)
+                    .filter(_ -> new NumberText(type, spelling, strictness).number(text.strip()) == null);
+        }
+        return Stream.of(Type.DOUBLE, WIDE_DECIMAL)
+                .flatMap(wider -> OtherSpellings.optionForNumber(text.strip(), wider, spelling, given).stream())
+                .findFirst()
+                .map(_ -> "types");
     }
 
-    private boolean hasDoubtfulPoint(String text) {
+    public boolean hasDoubtfulPoint(String text) {
         return (type.isExact() || type.isFloatingPoint())
                 && spelling.doubt().holdsFor(type)
                 && PointDoubt.mayBeGrouped(text);

@@ -62,13 +62,6 @@ final class TimeFormats {
                 || order.matcher(spelling.timestampFormat()).find();
     }
 
-    /** That of the formats of dates and timestamps. */
-    static DayOrder declaredOrder(Spelling spelling) {
-        return isDeclared(MONTH_DAY_YEAR, spelling)
-                ? DayOrder.MONTH_FIRST
-                : isDeclared(DAY_MONTH_YEAR, spelling) ? DayOrder.DAY_FIRST : DayOrder.UNKNOWN;
-    }
-
     /** Those that a date may have, with or without a time. The given format comes first. */
     static List<Pattern> ofDates(String format, Spelling spelling) {
         List<Pattern> patterns = new ArrayList<>(format.isEmpty() ? List.of() : List.of(of(format)));

@@ -12,6 +12,7 @@ import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +53,10 @@ final class TimeText {
         return TimeFormats.readsIso(format(type, spelling), spelling);
     }
 
-    static boolean putsOrderInDoubt(Type type, Spelling spelling, String text) {
-        return format(type, spelling).isEmpty()
-                && ((spelling.order() == DayOrder.UNKNOWN && DayOrder.isOpen(text))
-                        || spelling.order().isContradictedBy(text)
-                        || TimeFormats.declaredOrder(spelling).isContradictedBy(text));
+    /** The option for the type's format, unless it is given. */
+    static Optional<String> missingFormat(Type type, Spelling spelling) {
+        return Optional.of(type.kind() == Kind.DATE ? "dateformat" : "timestampformat")
+                .filter(_ -> format(type, spelling).isEmpty());
     }
 
     @Nullable

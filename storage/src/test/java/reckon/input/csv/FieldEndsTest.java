@@ -58,7 +58,7 @@ class FieldEndsTest {
                     .map(row -> String.join(syntax.delimiter(), row) + "\n")
                     .collect(Collectors.joining());
             CsvColumn column = new CsvColumn("c", null, false, false, Spelling.PLAIN);
-            Rules padded = new Rules("utf-8", List.of(""), true, true, CsvDialect.Rejects.FAIL, null, false);
+            Rules padded = new Rules("utf-8", List.of(""), true, true, CsvDialect.Rejects.FAIL, null, false, List.of());
             Records records = new Records(
                     new CsvDialect(syntax, "", false, null, 0, Collections.nCopies(columns, column), padded),
                     new TextBuffer(new CsvFile.Head(text.getBytes(UTF_8), 1), 0),
