@@ -1,5 +1,7 @@
 package reckon.input.catalog;
 
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -13,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +25,8 @@ import reckon.input.site.InputSite;
 import reckon.input.store.Glob;
 import reckon.input.store.Store.Level;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
 import reckon.plan.SourceSpec;
 
 /** The folders named {@code key=value} of one source, which are looked into one level at a time. */
@@ -92,21 +97,37 @@ public final class KeyFolders {
                 String value = keysOf(folder).get(key);
                 (value == null ? above : found.computeIfAbsent(value, _ -> new ArrayList<>())).add(folder);
             }
-            level = Parallel.map(above, AT_ONCE, this::levelOf).stream()
+            level = Parallel.map(above, AT_ONCE, folder -> examined(folder, key)).stream()
                     .flatMap(each -> each.inner().stream())
                     .toList();
         }
         return found;
     }
 
-    public boolean hasFile(String folder) {
-        return hasFile(folder, MOST_LEVELS);
+    /** Whether any of some folders of a key has a file. One that cannot be read matters only if no other has. */
+    public boolean haveFile(List<String> folders, String key) {
+        return haveFile(folders, this::levelOf, MOST_LEVELS)
+                || haveFile(folders, folder -> examined(folder, key), MOST_LEVELS);
     }
 
-    private boolean hasFile(String folder, int depth) {
+    private static boolean haveFile(List<String> folders, Function<String, Level> look, int depth) {
+        return depth > 0
+                && folders.stream()
+                        .map(look)
+                        .anyMatch(level -> level.file() != null || haveFile(level.inner(), look, depth - 1));
+    }
+
+    private Level examined(String folder, String key) {
         Level level = levelOf(folder);
-        return level.file() != null
-                || (depth > 1 && level.inner().stream().anyMatch(inner -> hasFile(inner, depth - 1)));
+        UncheckedIOException failure = level.failure();
+        if (failure == null) {
+            return level;
+        }
+        throw new ReckonException(
+                failure.getCause() instanceof AccessDeniedException ? Kind.DATA : Kind.TRANSIENT,
+                "Cannot read the folder '%s', which has a say in the type of the key %s: %s. Make it readable, or declare the key with hive_types."
+                        .formatted(folder, key, failure.getCause()),
+                failure);
     }
 
     private Optional<String> fileIn(String folder, int depth) {

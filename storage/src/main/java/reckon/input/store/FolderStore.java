@@ -4,9 +4,11 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
@@ -61,14 +63,30 @@ public final class FolderStore implements Store {
             Level level = Level.of(
                     glob,
                     stream.map(child -> {
-                                boolean isFolder = Files.isDirectory(child);
+                                boolean isFolder = glob.mayMatchIn(above + child.getFileName()) ? isFolder(child) : Files.isDirectory(child);
                                 hasLink.compareAndSet(false, isFolder && Files.isSymbolicLink(child));
                                 return above + child.getFileName() + (isFolder ? "/" : "");
                             })
                             .iterator());
             return new Level(level.inner(), level.file(), hasLink.get());
-        } catch (IOException | UncheckedIOException listingWillTell) {
+        } catch (NoSuchFileException | NotDirectoryException e) {
             return Level.EMPTY;
+        } catch (IOException e) {
+            return new Level(List.of(), null, false, new UncheckedIOException(e));
+        } catch (UncheckedIOException e) {
+            return new Level(List.of(), null, false, e);
+        }
+    }
+
+    /** Unlike {@link Files#isDirectory}, it throws if it cannot tell. A link that leads nowhere, or in a circle, is none. */
+    private static boolean isFolder(Path path) {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+        } catch (IOException e) {
+            if (e instanceof NoSuchFileException || (Files.isSymbolicLink(path) && !(e instanceof AccessDeniedException))) {
+                return false;
+            }
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -101,7 +119,7 @@ public final class FolderStore implements Store {
         }
         if (attributes.isSymbolicLink()) {
             // A link to a folder above it would be followed for ever.
-            if (matches || Files.isDirectory(location)) {
+            if (matches || isFolder(location)) {
                 Path target = confined(path);
                 if (!isOnTheWay(target, path)) {
                     visit(target, path, glob, found, threads);

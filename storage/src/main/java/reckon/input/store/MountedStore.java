@@ -66,7 +66,8 @@ final class MountedStore implements Store {
         return new Level(
                 Lists.map(level.inner(), inner -> outside(name, inner)),
                 level.file() == null ? null : outside(name, level.file()),
-                level.hasLink());
+                level.hasLink(),
+                level.failure());
     }
 
     @Override

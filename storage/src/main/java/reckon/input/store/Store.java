@@ -1,5 +1,6 @@
 package reckon.input.store;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -44,9 +45,14 @@ public interface Store {
      * @param inner the folders in it, sorted, unless it has a file
      * @param file one that lies right in it
      * @param hasLink whether one of those folders is a link
+     * @param failure why it is not known what the folder holds. That matters only to a run which needs to know.
      */
-    record Level(List<String> inner, @Nullable String file, boolean hasLink) {
+    record Level(List<String> inner, @Nullable String file, boolean hasLink, @Nullable UncheckedIOException failure) {
         static final Level EMPTY = new Level(List.of(), null, false);
+
+        public Level(List<String> inner, @Nullable String file, boolean hasLink) {
+            this(inner, file, hasLink, null);
+        }
 
         /** @param paths of all that the folder holds, those of folders with a slash at their end */
         static Level of(Glob glob, Iterator<String> paths) {
