@@ -59,5 +59,5 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | P7 | Fixed: OwnedFolderTest |
 | S1 | Open: AccessLimitsTest. `LocalCluster` still gives its nodes all roots. Narrower ones would refuse the commands that the manual shows, and an option for them is a feature |
 | S4 | Open, by reading: `deploy/night.sh` still speaks plain HTTP to its MinIO. It runs only the benchmark, on generated data. Listed without a test |
-| S5 | Open, not tried: it needs another system than Linux; [bug-link-swapped-after-its-check](bug-link-swapped-after-its-check.md). Listed without a test |
+| S5 | Open, not tried: it needs another system than Linux; [bug-link-swapped-after-its-check](bug-link-swapped-after-its-check.md). SwappedLinkTest shows it |
 | S2, S3 | Open: `AccessLimitsTest` |
