@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -182,6 +183,26 @@ class FolderPruningTest {
                         .getFirst()
                         .type())
                 .isEqualTo(Type.INTEGER);
+    }
+
+    @Test
+    void aColumnThatMayBeTextIsNotTakenForANumber() throws IOException, SQLException {
+        write("n/p=1", "old", "1::BIGINT AS id, '0010' AS promo");
+        Files.setLastModifiedTime(input.resolve("e/n/p=1/old.parquet"), FileTime.fromMillis(1_000));
+        Files.copy(
+                Path.of("src/test/resources/untyped-promo.parquet"),
+                Files.createDirectories(input.resolve("e/n/p=2")).resolve("quiet.parquet"));
+        String query = "SELECT %s FROM read_parquet('e/n/*/*.parquet') WHERE p = %d";
+        Source admitted = pinned(query.formatted("upper(promo)", 2));
+
+        write("n/p=0", "late", "1::BIGINT AS id, NULL::DOUBLE AS promo");
+        write("n/p=3", "holiday", "1::BIGINT AS id, 'a' AS promo LIMIT 0");
+        assertThatThrownBy(() -> pinned(query.formatted("coalesce(promo, '0040')", 2)))
+                .hasMessageContainingAll("promo", "VARCHAR in e/n/p=1/old.parquet", "DOUBLE in e/n/p=0/late.parquet");
+        assertThat(namesIn(pinned(query.formatted("id", 2)))).isEqualTo("quiet");
+        assertThat(namesIn(pinned(query.formatted("upper(promo)", 3)))).isEqualTo("holiday");
+        earlier = List.of("e/n/p=2/quiet.parquet");
+        assertThat(pinned(query.formatted("upper(promo)", 2))).isEqualTo(admitted);
     }
 
     @Test

@@ -279,7 +279,7 @@ public final class Catalog implements AutoCloseable {
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
         if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
-            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec)));
+            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec), () -> !earlierInput().get().isEmpty()));
         }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);

@@ -1,48 +1,104 @@
 package reckon.input.catalog;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.input.site.InputSite.Survey;
+import reckon.input.site.InputSite.SurveyedFile;
 import reckon.input.site.Layout;
+import reckon.input.types.Widening;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.Type;
+import reckon.sql.Sql;
 
 /** The types that all of a source's folders have for a column to which the chosen ones give none. No file is pinned for that. */
 final class LentTypes {
+    private record Lender(String path, Layout.Field field) {}
+
     private final List<String> wanted;
     private final Supplier<Survey> ofAllFolders;
-    private @Nullable List<Layout.Field> fields;
+    private final BooleanSupplier runExists;
+    /** The oldest first. */
+    private @Nullable List<Lender> lenders;
 
     /** @param wanted the keys of the columns that are worth a survey */
-    LentTypes(List<String> wanted, Supplier<Survey> ofAllFolders) {
+    LentTypes(List<String> wanted, Supplier<Survey> ofAllFolders, BooleanSupplier runExists) {
         this.wanted = wanted;
         this.ofAllFolders = ofAllFolders;
+        this.runExists = runExists;
     }
 
     List<String> wanted() {
         return wanted;
     }
 
-    List<Layout.Field> of(String key) {
-        if (fields == null) {
-            fields = survey();
-        }
-        return Lists.filter(
-                fields, field -> field.votes() > 0 && Layout.keyOf(field.name()).equals(key));
-    }
-
-    private List<Layout.Field> survey() {
+    /**
+     * None if they disagree. That is refused where it would turn texts or dates into numbers.
+     *
+     * @param stated what the chosen files say of the type
+     * @param elseInteger whether the column, or a field of it, is an INTEGER if nothing is lent
+     */
+    List<Layout.Field> of(String key, List<Type> stated, boolean elseInteger) {
         try {
-            return ofAllFolders.get().layouts().stream()
-                    .flatMap(layout -> layout.fields().stream())
-                    .toList();
+            lenders = lenders == null ? survey() : lenders;
         } catch (ReckonException e) {
-            if (e.kind().isTransient()) {
+            if (elseInteger && !runExists.getAsBoolean()) {
+                throw refusal(e.kind(), key, "cannot be listed. " + e.getMessage());
+            } else if (e.kind().isTransient()) {
                 throw e;
             }
-            // What is wrong with another day must not refuse this one.
             return List.of();
         }
+        List<Lender> unlike = Lists.map(
+                Lists.grouped(
+                        Lists.filter(lenders, each -> Layout.keyOf(each.field.name()).equals(key)),
+                        each -> each.field.type()),
+                List::getFirst);
+        List<Layout.Field> fields = new ArrayList<>(Lists.map(unlike, Lender::field));
+        if (agree(stated, fields)) {
+            return fields;
+        }
+        if (!elseInteger || fields.stream().allMatch(field -> field.type().isExact() || field.type().isFloatingPoint())) {
+            return List.of();
+        }
+        if (!runExists.getAsBoolean()) {
+            throw refusal(ReckonException.Kind.DATA, key, "disagree: " + Sql.commas(unlike, each -> each.field.type() + " in " + each.path) + ".");
+        }
+        // They agreed when the run was admitted, so those that came since have no say.
+        while (!agree(stated, fields)) {
+            fields.removeLast();
+        }
+        return fields;
+    }
+
+    private static boolean agree(List<Type> stated, List<Layout.Field> fields) {
+        List<Type> all = Lists.distinct(Lists.join(stated, Lists.map(fields, Layout.Field::type)));
+        return fields.isEmpty() || all.size() < 2 || Widening.common(all, false).isPresent();
+    }
+
+    private static ReckonException refusal(ReckonException.Kind kind, String column, String fault) {
+        return new ReckonException(kind, "The column %s has no type in the folders that pass the filter, and the others %s Name the wanted folders in the path, and cast the column.".formatted(Sql.identifier(column), fault));
+    }
+
+    /** A file that cannot be read has no say, since it may be tomorrow's. */
+    private List<Lender> survey() {
+            Survey all = ofAllFolders.get();
+            if (all.files().isEmpty() && !all.unreadable().isEmpty()) {
+                throw all.unreadable().getFirst().on("");
+            }
+            List<SurveyedFile> files = all.files().stream()
+                    .sorted(Comparator.comparingLong(SurveyedFile::modifiedMillis))
+                    .filter(file -> file.rows() > 0)
+                    .toList();
+            return Lists.grouped(files, SurveyedFile::layout).stream()
+                    .map(List::getFirst)
+                    .flatMap(file -> all.layouts().get(file.layout()).fields().stream()
+                            .filter(field -> field.votes() > 0)
+                            .map(field -> new Lender(file.path(), field)))
+                    .toList();
     }
 }

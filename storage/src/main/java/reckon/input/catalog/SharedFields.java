@@ -192,13 +192,8 @@ final class SharedFields {
             SharedFields own = columns.get(key);
             if (own == null ? !anyRows : own.lacksType()) {
                 List<Type> stated = own == null ? List.of() : List.copyOf(own.votes.keySet());
-                List<Layout.Field> others = lent.of(key);
-                List<Type> all = Lists.distinct(Lists.join(stated, Lists.map(others, Layout.Field::type)));
-                if (all.size() < 2 || Widening.common(all, false).isPresent()) {
-                    others.forEach(field -> columns.computeIfAbsent(key, _ -> new SharedFields(field))
-                            .votes
-                            .put(field.type(), 1));
-                }
+                boolean elseInteger = own != null && (anyRows || own.firstType.equals(Type.INTEGER));
+                lent.of(key, stated, elseInteger).forEach(field -> columns.computeIfAbsent(key, _ -> new SharedFields(field)).votes.put(field.type(), 1));
             }
         }
     }
