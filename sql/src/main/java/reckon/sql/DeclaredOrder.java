@@ -11,15 +11,21 @@ import reckon.plan.Lists;
 public final class DeclaredOrder {
     private DeclaredOrder() {}
 
-    /** A declaration that picks columns from the middle of the table tells nothing of their places, and moves none. */
-    public static <T> List<T> of(List<T> stored, Function<T, String> nameOf, List<String> declared) {
-        List<String> keys = Lists.map(declared, name -> name.toLowerCase(Locale.ROOT));
-        ToIntFunction<T> place = column -> keys.indexOf(nameOf.apply(column).toLowerCase(Locale.ROOT));
-        List<T> leading = stored.stream()
-                .takeWhile(column -> place.applyAsInt(column) >= 0)
-                .sorted(Comparator.comparingInt(place))
-                .toList();
+    /**
+     * The stored columns, and the declared ones that no file has. A declaration that picks columns from the middle of the table
+     * tells nothing of their places, and moves none.
+     */
+    public static <T> List<T> of(List<T> stored, Function<T, String> nameOf, List<T> declared) {
+        Function<T, String> keyOf = column -> nameOf.apply(column).toLowerCase(Locale.ROOT);
+        List<String> keys = Lists.map(declared, keyOf);
+        List<String> storedKeys = Lists.map(stored, keyOf);
+        List<T> missing = Lists.filter(declared, column -> !storedKeys.contains(keyOf.apply(column)));
+        ToIntFunction<T> place = column -> keys.indexOf(keyOf.apply(column));
+        List<T> leading = stored.stream().takeWhile(column -> place.applyAsInt(column) >= 0).toList();
         List<T> rest = stored.subList(leading.size(), stored.size());
-        return rest.stream().anyMatch(column -> place.applyAsInt(column) >= 0) ? stored : Lists.join(leading, rest);
+        if (leading.isEmpty() || rest.stream().anyMatch(column -> place.applyAsInt(column) >= 0)) {
+            return Lists.join(stored, missing);
+        }
+        return Lists.join(Lists.<T>join(leading, missing).stream().sorted(Comparator.comparingInt(place)).toList(), rest);
     }
 }

@@ -45,4 +45,20 @@ class ColumnOrderTest {
         assertThat(RunningCluster.table(office.publish("partly", partly), "copy"))
                 .containsExactly("19,100,1");
     }
+
+    @Test
+    void aDeclaredColumnIsThereBeforeAnyNightHasIt() {
+        office.publish("first", "CREATE TABLE lines AS SELECT 9 AS amount");
+        String night = """
+                CREATE VIEW earlier AS FROM read_parquet('published/$own-*/lines/*.parquet', union_by_name = true,
+                    columns = {fee: 'BIGINT', amount: 'INT'});
+                CREATE TABLE lines AS SELECT fee, 25 AS amount FROM range(7, %d) fees(fee)
+                WHERE NOT EXISTS (FROM earlier WHERE fee = fees.fee);
+                CREATE TABLE total AS SELECT sum(second)::INT FROM earlier placed(first, second)""";
+        var second = office.publish("second", night.formatted(9));
+        assertThat(RunningCluster.table(second, "lines")).containsExactly("7,25", "8,25");
+        assertThat(RunningCluster.table(second, "total")).containsExactly("9");
+        assertThat(RunningCluster.table(office.publish("third", night.formatted(10)), "lines"))
+                .containsExactly("9,25");
+    }
 }

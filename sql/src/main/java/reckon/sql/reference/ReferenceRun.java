@@ -182,9 +182,10 @@ public record ReferenceRun(
                         .collect(Collectors.joining())
                 + ")";
         if (declared != null) {
-            List<String> names =
-                    DeclaredOrder.of(columnsOf(session, "FROM " + call), name -> name, columnsOf(session, shape));
-            call = "(SELECT " + Sql.commas(names, Sql::identifier) + " FROM " + call + ")";
+            List<String> stored = columnsOf(session, "FROM " + call);
+            List<String> names = DeclaredOrder.of(stored, name -> name, columnsOf(session, shape));
+            String union = options.getOrDefault("union_by_name", "false");
+            call = "(SELECT " + Sql.commas(names, name -> stored.contains(name) ? Sql.identifier(name) : missing(name, shape, union)) + " FROM " + call + ")";
         }
         if (!hasFilename) {
             return call;
@@ -192,6 +193,13 @@ public record ReferenceRun(
         String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
         return "(SELECT * REPLACE (" + prefix + " || " + column + "[length(" + Sql.literal(root) + ") + 1:] AS "
                 + column + ") FROM " + call + ")";
+    }
+
+    /** @param shape a row of NULLs in the declared types */
+    private static String missing(String name, String shape, String union) {
+        String column = Sql.identifier(name);
+        String failure = Sql.literal("No file has the column " + column + ". With union_by_name = true it is read as NULL.");
+        return "CASE WHEN %s THEN (SELECT %s FROM (%s)) ELSE error(%s) END AS %s".formatted(union, column, shape, failure, column);
     }
 
     private static List<String> columnsOf(Session session, String query) {

@@ -120,7 +120,7 @@ final class SharedFields {
         return DeclaredOrder.of(
                 List.copyOf(fields.values()),
                 Source.Field::name,
-                Lists.map(options.fields("columns"), Source.Field::name));
+                options.fields("columns"));
     }
 
     /** Before its first run a table has no file, so its reader says which columns it will have. */
