@@ -205,6 +205,19 @@ class FolderPruningTest {
         assertThat(pinned(query.formatted("upper(promo)", 2))).isEqualTo(admitted);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{pieces: 1, note: 'x', fax: 'y'}", "{NOTE: 'x', pieces: 1::DOUBLE}", "{pieces: 'one'}", "'lost'"})
+    void onlyAFieldWithoutATypeBorrowsOne(String odd) throws IOException, SQLException {
+        write("n/p=0", "odd", odd + " AS s");
+        write("n/p=1", "old", "{pieces: 1, note: 'x'} AS s");
+        // From pyarrow: s is a struct<pieces: int32, note: null>.
+        Files.copy(
+                Path.of("src/test/resources/untyped-field.parquet"),
+                Files.createDirectories(input.resolve("e/n/p=2")).resolve("quiet.parquet"));
+        assertThat(pinned("FROM read_parquet('e/n/*/*.parquet') WHERE p = 2").fields().getFirst().type().children())
+                .containsExactly(Type.INTEGER, Type.VARCHAR);
+    }
+
     @Test
     void anIdleDepotsHeaderKeepsItsKeyText() throws IOException {
         for (var depot : Map.of("7", "id\n1\n", "007", "id\n").entrySet()) {

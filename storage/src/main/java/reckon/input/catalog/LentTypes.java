@@ -3,12 +3,14 @@ package reckon.input.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.input.site.InputSite.Survey;
 import reckon.input.site.InputSite.SurveyedFile;
 import reckon.input.site.Layout;
+import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -17,7 +19,12 @@ import reckon.sql.Sql;
 
 /** The types that all of a source's folders have for a column to which the chosen ones give none. No file is pinned for that. */
 final class LentTypes {
-    private record Lender(String path, Layout.Field field) {}
+    record Lender(String path, String column, Type type) {
+        /** What the chosen files state stays as it is. */
+        Lender into(Type own) {
+            return new Lender(path, column, StoredTypes.filled(own, type));
+        }
+    }
 
     private final List<String> wanted;
     private final Supplier<Survey> ofAllFolders;
@@ -39,10 +46,10 @@ final class LentTypes {
     /**
      * None if they disagree. That is refused where it would turn texts or dates into numbers.
      *
-     * @param stated what the chosen files say of the type
+     * @param stated the type in the chosen files, if only some of its fields have none
      * @param elseInteger whether the column, or a field of it, is an INTEGER if nothing is lent
      */
-    List<Layout.Field> of(String key, List<Type> stated, boolean elseInteger) {
+    List<Lender> of(String key, Optional<Type> stated, boolean elseInteger) {
         try {
             lenders = lenders == null ? survey() : lenders;
         } catch (ReckonException e) {
@@ -53,31 +60,29 @@ final class LentTypes {
             }
             return List.of();
         }
-        List<Lender> unlike = Lists.map(
-                Lists.grouped(
-                        Lists.filter(lenders, each -> Layout.keyOf(each.field.name()).equals(key)),
-                        each -> each.field.type()),
-                List::getFirst);
-        List<Layout.Field> fields = new ArrayList<>(Lists.map(unlike, Lender::field));
-        if (agree(stated, fields)) {
-            return fields;
+        List<Lender> all = lenders.stream()
+                .filter(each -> Layout.keyOf(each.column).equals(key))
+                .map(each -> stated.map(each::into).orElse(each))
+                .toList();
+        List<Lender> unlike = new ArrayList<>(Lists.map(Lists.grouped(all, Lender::type), List::getFirst));
+        if (agree(Lists.map(unlike, Lender::type))) {
+            return unlike;
         }
-        if (!elseInteger || fields.stream().allMatch(field -> field.type().isExact() || field.type().isFloatingPoint())) {
+        if (!elseInteger || agree(Lists.map(unlike, each -> StoredTypes.withIntegers(each.type)))) {
             return List.of();
         }
         if (!runExists.getAsBoolean()) {
-            throw refusal(ReckonException.Kind.DATA, key, "disagree: " + Sql.commas(unlike, each -> each.field.type() + " in " + each.path) + ".");
+            throw refusal(ReckonException.Kind.DATA, key, "disagree: " + Sql.commas(unlike, each -> StoredTypes.shown(each.type) + " in " + each.path) + ".");
         }
         // They agreed when the run was admitted, so those that came since have no say.
-        while (!agree(stated, fields)) {
-            fields.removeLast();
+        while (!agree(Lists.map(unlike, Lender::type))) {
+            unlike.removeLast();
         }
-        return fields;
+        return unlike;
     }
 
-    private static boolean agree(List<Type> stated, List<Layout.Field> fields) {
-        List<Type> all = Lists.distinct(Lists.join(stated, Lists.map(fields, Layout.Field::type)));
-        return fields.isEmpty() || all.size() < 2 || Widening.common(all, false).isPresent();
+    private static boolean agree(List<Type> types) {
+        return types.size() < 2 || Widening.common(types, false).isPresent();
     }
 
     private static ReckonException refusal(ReckonException.Kind kind, String column, String fault) {
@@ -98,7 +103,7 @@ final class LentTypes {
                     .map(List::getFirst)
                     .flatMap(file -> all.layouts().get(file.layout()).fields().stream()
                             .filter(field -> field.votes() > 0)
-                            .map(field -> new Lender(file.path(), field)))
+                            .map(field -> new Lender(file.path(), field.name(), field.type())))
                     .toList();
     }
 }

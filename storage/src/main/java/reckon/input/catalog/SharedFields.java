@@ -39,9 +39,9 @@ final class SharedFields {
     private final Type firstType;
     private double bytes;
 
-    private SharedFields(Layout.Field first) {
-        name = first.name();
-        firstType = first.type();
+    private SharedFields(String name, Type firstType) {
+        this.name = name;
+        this.firstType = firstType;
     }
 
     static List<Source.Field> of(
@@ -69,7 +69,7 @@ final class SharedFields {
                 Layout.checkDistinct(
                         own.stream().map(Layout.Field::name).toList(),
                         file.file().path());
-                own.forEach(field -> columns.computeIfAbsent(Layout.keyOf(field.name()), _ -> new SharedFields(field)));
+                own.forEach(field -> columns.computeIfAbsent(Layout.keyOf(field.name()), _ -> new SharedFields(field.name(), field.type())));
             }
         }
         count(columns, files, surveys);
@@ -191,9 +191,9 @@ final class SharedFields {
         for (String key : lent.wanted()) {
             SharedFields own = columns.get(key);
             if (own == null ? !anyRows : own.lacksType()) {
-                List<Type> stated = own == null ? List.of() : List.copyOf(own.votes.keySet());
+                Optional<Type> stated = Optional.ofNullable(own).filter(column -> !column.votes.isEmpty()).map(column -> column.type(Format.PARQUET, false));
                 boolean elseInteger = own != null && (anyRows || own.firstType.equals(Type.INTEGER));
-                lent.of(key, stated, elseInteger).forEach(field -> columns.computeIfAbsent(key, _ -> new SharedFields(field)).votes.put(field.type(), 1));
+                lent.of(key, stated, elseInteger).forEach(lender -> columns.computeIfAbsent(key, _ -> new SharedFields(lender.column(), lender.type())).votes.put(lender.type(), 1));
             }
         }
     }

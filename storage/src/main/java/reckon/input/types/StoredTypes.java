@@ -1,6 +1,8 @@
 package reckon.input.types;
 
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -10,6 +12,7 @@ import reckon.parquet.Leaf;
 import reckon.parquet.ParquetColumn;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
+import reckon.sql.Types;
 
 /** The type in which plans hold a Parquet column that DuckDB reads. */
 public final class StoredTypes {
@@ -29,6 +32,29 @@ public final class StoredTypes {
         return type.children().isEmpty()
                 ? type
                 : NestedTypes.withLeaves(type, leaf -> leaf.equals(NOTHING) ? Type.of(Type.Kind.INTEGER) : leaf);
+    }
+
+    /** With the other's type for each field that has none, if it has such a field. */
+    public static Type filled(Type type, Type other) {
+        if (type.equals(NOTHING)) {
+            return other;
+        }
+        if (type.children().isEmpty() || type.kind() != other.kind()) {
+            return type;
+        }
+        List<Type> children = new ArrayList<>();
+        for (Type child : type.children()) {
+            int place = type.kind() == Type.Kind.STRUCT
+                    ? NestedTypes.fieldKeys(other).indexOf(NestedTypes.fieldKeys(type).get(children.size()))
+                    : children.size();
+            children.add(place < 0 ? child : filled(child, other.children().get(place)));
+        }
+        return Types.withChildren(type, List.copyOf(children));
+    }
+
+    /** With INTEGER for each number, and for each field without a type. */
+    public static Type withIntegers(Type type) {
+        return NestedTypes.withLeaves(shown(type), leaf -> leaf.isExact() || leaf.isFloatingPoint() ? Type.INTEGER : leaf);
     }
 
     /** Whether a column can have no value but NULL, or lists and structs of that, and so says nothing of its type. */
