@@ -2,6 +2,7 @@ package reckon.coordinator.planning;
 
 import static reckon.coordinator.planning.FolderBindings.unlessRefused;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -184,8 +185,7 @@ public final class FolderPruning {
         List<SourceSpec> possible = Lists.filter(
                 specs, spec -> !countsFiles && catalog.keyFoldersOf(spec).isPresent());
         catalog.foresee(Lists.filter(specs, spec -> !possible.contains(spec)));
-        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, spec -> unlessRefused(() -> look(spec)))
-                .forEach(found -> found.flatMap(any -> any).ifPresent(keyed::add));
+        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, this::look).forEach(found -> found.ifPresent(keyed::add));
         List<SourceSpec> chosen = Lists.map(keyed, Keyed::spec);
         catalog.foresee(Lists.filter(possible, spec -> !chosen.contains(spec)));
     }
@@ -194,20 +194,28 @@ public final class FolderPruning {
     private Optional<Keyed> look(SourceSpec spec) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
         List<String> named =
-                folders.examples().findFirst().map(this::namedKeysOf).orElse(List.of());
+                unlessRefused(() -> folders.examples().findFirst()).flatMap(any -> any).map(this::namedKeysOf).orElse(List.of());
         if (named.isEmpty()) {
             return Optional.empty();
         }
+        try {
         List<String> needed = catalog.earlierInput().get().stream()
                 .filter(folders::matches)
                 .sorted()
                 .toList();
-        FolderChoice choice = new FolderChoice(spec, folders, catalog, needed);
-        var _ = choice.type(named);
-        return readable(choice, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
-                .findFirst()
-                .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream()).findFirst())
-                .map(example -> new Keyed(choice, example));
+            FolderChoice choice = new FolderChoice(spec, folders, catalog, needed);
+            var _ = choice.type(named);
+            return readable(choice, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
+                    .findFirst()
+                    .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream()).findFirst())
+                    .map(example -> new Keyed(choice, example));
+        } catch (ReckonException e) {
+            // Pinning all folders will tell any other fault.
+            if (e.kind().isTransient() || e.getCause() instanceof UncheckedIOException) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private List<String> namedKeysOf(String path) {

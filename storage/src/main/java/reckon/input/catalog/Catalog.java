@@ -179,6 +179,10 @@ public final class Catalog implements AutoCloseable {
         return first == null ? earlierInput : () -> first;
     }
 
+    private boolean runExists() {
+        return !earlierInput().get().isEmpty();
+    }
+
     /** Shares with other admissions which copies were seen to differ. Their record is fetched beside the survey. */
     public synchronized void remember(Disputes known) {
         if (machines.count() > 0) {
@@ -243,7 +247,7 @@ public final class Catalog implements AutoCloseable {
     public Optional<KeyFolders> keyFoldersOf(SourceSpec spec) {
         return Optional.of(spec)
                 .filter(_ -> !isOnMachines(spec) && KeyFolders.mayHave(spec))
-                .map(_ -> new KeyFolders(shared, input, spec, admittedPaths));
+                .map(_ -> new KeyFolders(shared, input, spec, admittedPaths, this::runExists));
     }
 
     /** The source as it would be with this file alone, and the types that its keys have by now. Nothing is pinned. */
@@ -279,7 +283,7 @@ public final class Catalog implements AutoCloseable {
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
         if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
-            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec), () -> !earlierInput().get().isEmpty()));
+            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec), this::runExists));
         }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);
@@ -446,7 +450,7 @@ public final class Catalog implements AutoCloseable {
         List<Source.Field> fields = SharedFields.of(
                 spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
         // A run that exists has passed this check, and no folder without a row of its own may fail it now.
-        boolean exists = !others.isEmpty() && !earlierInput().get().isEmpty();
+        boolean exists = !others.isEmpty() && runExists();
         doubts.noteKeys(spec, exists ? Map.of() : HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {

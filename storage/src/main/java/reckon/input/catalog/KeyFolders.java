@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ public final class KeyFolders {
     private final String root;
     private final SourceSpec spec;
     private final Glob glob;
+    private final BooleanSupplier runExists;
     private final @Nullable NavigableSet<String> listed;
     private final Map<String, Level> levels = new ConcurrentHashMap<>();
 
@@ -49,7 +51,8 @@ public final class KeyFolders {
      * @param spec one that {@link #mayHave} such folders
      * @param listed if it is settled which files there are, their paths
      */
-    KeyFolders(InputSite site, String root, SourceSpec spec, @Nullable NavigableSet<String> listed) {
+    KeyFolders(InputSite site, String root, SourceSpec spec, @Nullable NavigableSet<String> listed, BooleanSupplier runExists) {
+        this.runExists = runExists;
         this.listed = listed;
         this.site = site;
         this.root = root;
@@ -117,10 +120,11 @@ public final class KeyFolders {
                         .anyMatch(level -> level.file() != null || haveFile(level.inner(), look, depth - 1));
     }
 
+    /** A run that exists has its types already, and no folder that it does not read may fail it now. */
     private Level examined(String folder, String key) {
         Level level = levelOf(folder);
         UncheckedIOException failure = level.failure();
-        if (failure == null) {
+        if (failure == null || runExists.getAsBoolean()) {
             return level;
         }
         throw new ReckonException(
