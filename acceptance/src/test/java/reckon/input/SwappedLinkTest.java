@@ -27,7 +27,8 @@ class SwappedLinkTest {
         assertThat(readOn("Linux")).contains("a link was put in its way").doesNotContain("secret");
         String elsewhere = readOn("FreeBSD");
         ExpectedToFail.because(
-                "only Linux says which file was opened", () -> assertThat(elsewhere).doesNotContain("secret"));
+                "only Linux says which file was opened",
+                () -> assertThat(elsewhere).doesNotContain("secret"));
     }
 
     private String readOn(String system) throws Exception {

@@ -21,11 +21,17 @@ public final class DeclaredOrder {
         List<String> storedKeys = Lists.map(stored, keyOf);
         List<T> missing = Lists.filter(declared, column -> !storedKeys.contains(keyOf.apply(column)));
         ToIntFunction<T> place = column -> keys.indexOf(keyOf.apply(column));
-        List<T> leading = stored.stream().takeWhile(column -> place.applyAsInt(column) >= 0).toList();
+        List<T> leading = stored.stream()
+                .takeWhile(column -> place.applyAsInt(column) >= 0)
+                .toList();
         List<T> rest = stored.subList(leading.size(), stored.size());
         if (leading.isEmpty() || rest.stream().anyMatch(column -> place.applyAsInt(column) >= 0)) {
             return Lists.join(stored, missing);
         }
-        return Lists.join(Lists.<T>join(leading, missing).stream().sorted(Comparator.comparingInt(place)).toList(), rest);
+        return Lists.join(
+                Lists.<T>join(leading, missing).stream()
+                        .sorted(Comparator.comparingInt(place))
+                        .toList(),
+                rest);
     }
 }

@@ -254,9 +254,23 @@ class CsvChecksTest extends InputFixture {
             assertThat(catchThrowable(() -> input.scan(input.pin("a.csv", "columns", COLUMNS), "note")))
                     .as("seed %d", seed)
                     .hasMessageFindingMatch("^a.csv: line (" + String.join("|", badLines) + "):");
-            String[] options = {"columns", COLUMNS, "store_rejects", "true", "dateformat", "'%Y-%m-%d'", "decimal_separator", "'.'", "thousands", "''"};
+            String[] options = {
+                "columns",
+                COLUMNS,
+                "store_rejects",
+                "true",
+                "dateformat",
+                "'%Y-%m-%d'",
+                "decimal_separator",
+                "'.'",
+                "thousands",
+                "''"
+            };
             Input.assertSameRows(input.scan(input.pin("a.csv", options)), rows);
-            Source rejects = input.pin("a.csv", Stream.concat(Stream.of(options), Stream.of(SourceSpec.REJECTS, "true")).toArray(String[]::new));
+            Source rejects = input.pin(
+                    "a.csv",
+                    Stream.concat(Stream.of(options), Stream.of(SourceSpec.REJECTS, "true"))
+                            .toArray(String[]::new));
             assertThat(input.scan(rejects, "line")).as("seed %d", seed).isEqualTo(badLines);
         }
     }

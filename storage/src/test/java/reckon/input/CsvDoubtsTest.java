@@ -167,8 +167,10 @@ class CsvDoubtsTest extends InputFixture {
         String text = "id\tv\n1\t7\n2\t" + number + "\n";
         String[] given = point == null ? new String[0] : new String[] {"decimal_separator", point};
         assertFails(DATA, () -> rejecting(text, "DECIMAL(9,2)", given), "line 3", "no reject without " + option);
-        assertThat(rejecting(text, "DECIMAL(9,2)", with(given, option, reading))).containsExactly("700", cents);
-        assertThat(rejecting(text, "DECIMAL(9,2)", with(given, option, refusing))).containsExactly("700");
+        assertThat(rejecting(text, "DECIMAL(9,2)", with(given, option, reading)))
+                .containsExactly("700", cents);
+        assertThat(rejecting(text, "DECIMAL(9,2)", with(given, option, refusing)))
+                .containsExactly("700");
     }
 
     @ParameterizedTest

@@ -185,7 +185,8 @@ public final class FolderPruning {
         List<SourceSpec> possible = Lists.filter(
                 specs, spec -> !countsFiles && catalog.keyFoldersOf(spec).isPresent());
         catalog.foresee(Lists.filter(specs, spec -> !possible.contains(spec)));
-        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, this::look).forEach(found -> found.ifPresent(keyed::add));
+        Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, this::look)
+                .forEach(found -> found.ifPresent(keyed::add));
         List<SourceSpec> chosen = Lists.map(keyed, Keyed::spec);
         catalog.foresee(Lists.filter(possible, spec -> !chosen.contains(spec)));
     }
@@ -193,21 +194,24 @@ public final class FolderPruning {
     /** Empty unless it has folders of a key that the pipeline names. */
     private Optional<Keyed> look(SourceSpec spec) {
         KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
-        List<String> named =
-                unlessRefused(() -> folders.examples().findFirst()).flatMap(any -> any).map(this::namedKeysOf).orElse(List.of());
+        List<String> named = unlessRefused(() -> folders.examples().findFirst())
+                .flatMap(any -> any)
+                .map(this::namedKeysOf)
+                .orElse(List.of());
         if (named.isEmpty()) {
             return Optional.empty();
         }
         try {
-        List<String> needed = catalog.earlierInput().get().stream()
-                .filter(folders::matches)
-                .sorted()
-                .toList();
+            List<String> needed = catalog.earlierInput().get().stream()
+                    .filter(folders::matches)
+                    .sorted()
+                    .toList();
             FolderChoice choice = new FolderChoice(spec, folders, catalog, needed);
             var _ = choice.type(named);
             return readable(choice, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
                     .findFirst()
-                    .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream()).findFirst())
+                    .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream())
+                            .findFirst())
                     .map(example -> new Keyed(choice, example));
         } catch (ReckonException e) {
             // Pinning all folders will tell any other fault.

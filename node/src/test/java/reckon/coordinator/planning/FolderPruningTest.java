@@ -206,7 +206,9 @@ class FolderPruningTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{pieces: 1, note: 'x', fax: 'y'}", "{NOTE: 'x', pieces: 1::DOUBLE}", "{pieces: 'one'}", "'lost'"})
+    @ValueSource(
+            strings = {"{pieces: 1, note: 'x', fax: 'y'}", "{NOTE: 'x', pieces: 1::DOUBLE}", "{pieces: 'one'}", "'lost'"
+            })
     void onlyAFieldWithoutATypeBorrowsOne(String odd) throws IOException, SQLException {
         write("n/p=0", "odd", odd + " AS s");
         write("n/p=1", "old", "{pieces: 1, note: 'x'} AS s");
@@ -214,7 +216,11 @@ class FolderPruningTest {
         Files.copy(
                 Path.of("src/test/resources/untyped-field.parquet"),
                 Files.createDirectories(input.resolve("e/n/p=2")).resolve("quiet.parquet"));
-        assertThat(pinned("FROM read_parquet('e/n/*/*.parquet') WHERE p = 2").fields().getFirst().type().children())
+        assertThat(pinned("FROM read_parquet('e/n/*/*.parquet') WHERE p = 2")
+                        .fields()
+                        .getFirst()
+                        .type()
+                        .children())
                 .containsExactly(Type.INTEGER, Type.VARCHAR);
     }
 

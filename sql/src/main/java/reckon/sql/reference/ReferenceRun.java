@@ -185,7 +185,10 @@ public record ReferenceRun(
             List<String> stored = columnsOf(session, "FROM " + call);
             List<String> names = DeclaredOrder.of(stored, name -> name, columnsOf(session, shape));
             String union = options.getOrDefault("union_by_name", "false");
-            call = "(SELECT " + Sql.commas(names, name -> stored.contains(name) ? Sql.identifier(name) : missing(name, shape, union)) + " FROM " + call + ")";
+            call = "(SELECT "
+                    + Sql.commas(
+                            names, name -> stored.contains(name) ? Sql.identifier(name) : missing(name, shape, union))
+                    + " FROM " + call + ")";
         }
         if (!hasFilename) {
             return call;
@@ -198,8 +201,10 @@ public record ReferenceRun(
     /** @param shape a row of NULLs in the declared types */
     private static String missing(String name, String shape, String union) {
         String column = Sql.identifier(name);
-        String failure = Sql.literal("No file has the column " + column + ". With union_by_name = true it is read as NULL.");
-        return "CASE WHEN %s THEN (SELECT %s FROM (%s)) ELSE error(%s) END AS %s".formatted(union, column, shape, failure, column);
+        String failure =
+                Sql.literal("No file has the column " + column + ". With union_by_name = true it is read as NULL.");
+        return "CASE WHEN %s THEN (SELECT %s FROM (%s)) ELSE error(%s) END AS %s"
+                .formatted(union, column, shape, failure, column);
     }
 
     private static List<String> columnsOf(Session session, String query) {

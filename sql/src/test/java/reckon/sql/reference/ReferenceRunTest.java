@@ -68,10 +68,13 @@ class ReferenceRunTest {
     @Test
     void aDeclaredColumnThatNoRunHasIsNullOrAnError() {
         run("warehouse/first", "CREATE TABLE t AS SELECT 100 AS net");
-        String sql = "CREATE TABLE t AS SELECT %s FROM read_parquet('published/*/t/*.parquet', columns = {fee: 'DATE', net: 'INT'}%s)";
+        String sql =
+                "CREATE TABLE t AS SELECT %s FROM read_parquet('published/*/t/*.parquet', columns = {fee: 'DATE', net: 'INT'}%s)";
         Path expected = run("expected", "CREATE TABLE t AS SELECT NULL::DATE AS fee, 100 AS net");
-        assertThat(OutputComparison.of(expected, run("union", sql.formatted("*", ", union_by_name = true")))).hasToString("equal: 1 table");
-        assertThat(OutputComparison.of(folder.resolve("warehouse/first"), run("unread", sql.formatted("net", "")))).hasToString("equal: 1 table");
+        assertThat(OutputComparison.of(expected, run("union", sql.formatted("*", ", union_by_name = true"))))
+                .hasToString("equal: 1 table");
+        assertThat(OutputComparison.of(folder.resolve("warehouse/first"), run("unread", sql.formatted("net", ""))))
+                .hasToString("equal: 1 table");
         assertThatThrownBy(() -> run("read", sql.formatted("fee", ""))).hasMessageContaining("union_by_name");
     }
 

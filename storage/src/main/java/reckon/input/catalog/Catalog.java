@@ -283,7 +283,9 @@ public final class Catalog implements AutoCloseable {
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
         if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
-            lent.put(spec, new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec), this::runExists));
+            lent.put(
+                    spec,
+                    new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec), this::runExists));
         }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);

@@ -51,7 +51,12 @@ public final class KeyFolders {
      * @param spec one that {@link #mayHave} such folders
      * @param listed if it is settled which files there are, their paths
      */
-    KeyFolders(InputSite site, String root, SourceSpec spec, @Nullable NavigableSet<String> listed, BooleanSupplier runExists) {
+    KeyFolders(
+            InputSite site,
+            String root,
+            SourceSpec spec,
+            @Nullable NavigableSet<String> listed,
+            BooleanSupplier runExists) {
         this.runExists = runExists;
         this.listed = listed;
         this.site = site;

@@ -65,7 +65,11 @@ public final class KeyTypes {
     /** The values that decide a key's type. A folder without a file has no say, which is asked once for all values of one type. */
     public Set<String> valuesOf(String key, KeyFolders folders) {
         return Lists.grouped(List.copyOf(folders.byValueOf(key).entrySet()), value -> typeOf(value.getKey())).stream()
-                .filter(alike -> folders.haveFile(alike.reversed().stream().flatMap(value -> value.getValue().stream()).toList(), key))
+                .filter(alike -> folders.haveFile(
+                        alike.reversed().stream()
+                                .flatMap(value -> value.getValue().stream())
+                                .toList(),
+                        key))
                 .flatMap(alike -> alike.stream().map(Map.Entry::getKey))
                 .collect(Collectors.toSet());
     }

@@ -72,7 +72,10 @@ final class LentTypes {
             return List.of();
         }
         if (!runExists.getAsBoolean()) {
-            throw refusal(ReckonException.Kind.DATA, key, "disagree: " + Sql.commas(unlike, each -> StoredTypes.shown(each.type) + " in " + each.path) + ".");
+            throw refusal(
+                    ReckonException.Kind.DATA,
+                    key,
+                    "disagree: " + Sql.commas(unlike, each -> StoredTypes.shown(each.type) + " in " + each.path) + ".");
         }
         // They agreed when the run was admitted, so those that came since have no say.
         while (!agree(Lists.map(unlike, Lender::type))) {
@@ -86,24 +89,27 @@ final class LentTypes {
     }
 
     private static ReckonException refusal(ReckonException.Kind kind, String column, String fault) {
-        return new ReckonException(kind, "The column %s has no type in the folders that pass the filter, and the others %s Name the wanted folders in the path, and cast the column.".formatted(Sql.identifier(column), fault));
+        return new ReckonException(
+                kind,
+                "The column %s has no type in the folders that pass the filter, and the others %s Name the wanted folders in the path, and cast the column."
+                        .formatted(Sql.identifier(column), fault));
     }
 
     /** A file that cannot be read has no say, since it may be tomorrow's. */
     private List<Lender> survey() {
-            Survey all = ofAllFolders.get();
-            if (all.files().isEmpty() && !all.unreadable().isEmpty()) {
-                throw all.unreadable().getFirst().on("");
-            }
-            List<SurveyedFile> files = all.files().stream()
-                    .sorted(Comparator.comparingLong(SurveyedFile::modifiedMillis))
-                    .filter(file -> file.rows() > 0)
-                    .toList();
-            return Lists.grouped(files, SurveyedFile::layout).stream()
-                    .map(List::getFirst)
-                    .flatMap(file -> all.layouts().get(file.layout()).fields().stream()
-                            .filter(field -> field.votes() > 0)
-                            .map(field -> new Lender(file.path(), field.name(), field.type())))
-                    .toList();
+        Survey all = ofAllFolders.get();
+        if (all.files().isEmpty() && !all.unreadable().isEmpty()) {
+            throw all.unreadable().getFirst().on("");
+        }
+        List<SurveyedFile> files = all.files().stream()
+                .sorted(Comparator.comparingLong(SurveyedFile::modifiedMillis))
+                .filter(file -> file.rows() > 0)
+                .toList();
+        return Lists.grouped(files, SurveyedFile::layout).stream()
+                .map(List::getFirst)
+                .flatMap(file -> all.layouts().get(file.layout()).fields().stream()
+                        .filter(field -> field.votes() > 0)
+                        .map(field -> new Lender(file.path(), field.name(), field.type())))
+                .toList();
     }
 }

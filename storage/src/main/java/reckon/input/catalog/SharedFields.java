@@ -19,7 +19,6 @@ import reckon.input.site.InputSite.Survey;
 import reckon.input.site.Layout;
 import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
-import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -69,7 +68,8 @@ final class SharedFields {
                 Layout.checkDistinct(
                         own.stream().map(Layout.Field::name).toList(),
                         file.file().path());
-                own.forEach(field -> columns.computeIfAbsent(Layout.keyOf(field.name()), _ -> new SharedFields(field.name(), field.type())));
+                own.forEach(field -> columns.computeIfAbsent(
+                        Layout.keyOf(field.name()), _ -> new SharedFields(field.name(), field.type())));
             }
         }
         count(columns, files, surveys);
@@ -117,10 +117,7 @@ final class SharedFields {
                     .forEach(declared -> retype(fields, declared));
         }
         options.fields("hive_types").forEach(declared -> retype(fields, declared));
-        return DeclaredOrder.of(
-                List.copyOf(fields.values()),
-                Source.Field::name,
-                options.fields("columns"));
+        return DeclaredOrder.of(List.copyOf(fields.values()), Source.Field::name, options.fields("columns"));
     }
 
     /** Before its first run a table has no file, so its reader says which columns it will have. */
@@ -191,9 +188,15 @@ final class SharedFields {
         for (String key : lent.wanted()) {
             SharedFields own = columns.get(key);
             if (own == null ? !anyRows : own.lacksType()) {
-                Optional<Type> stated = Optional.ofNullable(own).filter(column -> !column.votes.isEmpty()).map(column -> column.type(Format.PARQUET, false));
+                Optional<Type> stated = Optional.ofNullable(own)
+                        .filter(column -> !column.votes.isEmpty())
+                        .map(column -> column.type(Format.PARQUET, false));
                 boolean elseInteger = own != null && (anyRows || own.firstType.equals(Type.INTEGER));
-                lent.of(key, stated, elseInteger).forEach(lender -> columns.computeIfAbsent(key, _ -> new SharedFields(lender.column(), lender.type())).votes.put(lender.type(), 1));
+                lent.of(key, stated, elseInteger)
+                        .forEach(lender -> columns.computeIfAbsent(
+                                        key, _ -> new SharedFields(lender.column(), lender.type()))
+                                .votes
+                                .put(lender.type(), 1));
             }
         }
     }

@@ -63,7 +63,9 @@ public final class FolderStore implements Store {
             Level level = Level.of(
                     glob,
                     stream.map(child -> {
-                                boolean isFolder = glob.mayMatchIn(above + child.getFileName()) ? isFolder(child) : Files.isDirectory(child);
+                                boolean isFolder = glob.mayMatchIn(above + child.getFileName())
+                                        ? isFolder(child)
+                                        : Files.isDirectory(child);
                                 hasLink.compareAndSet(false, isFolder && Files.isSymbolicLink(child));
                                 return above + child.getFileName() + (isFolder ? "/" : "");
                             })
@@ -83,7 +85,8 @@ public final class FolderStore implements Store {
         try {
             return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
         } catch (IOException e) {
-            if (e instanceof NoSuchFileException || (Files.isSymbolicLink(path) && !(e instanceof AccessDeniedException))) {
+            if (e instanceof NoSuchFileException
+                    || (Files.isSymbolicLink(path) && !(e instanceof AccessDeniedException))) {
                 return false;
             }
             throw new UncheckedIOException(e);

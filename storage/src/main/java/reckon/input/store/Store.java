@@ -47,7 +47,11 @@ public interface Store {
      * @param hasLink whether one of those folders is a link
      * @param failure why it is not known what the folder holds. That matters only to a run which needs to know.
      */
-    record Level(List<String> inner, @Nullable String file, boolean hasLink, @Nullable UncheckedIOException failure) {
+    record Level(
+            List<String> inner,
+            @Nullable String file,
+            boolean hasLink,
+            @Nullable UncheckedIOException failure) {
         static final Level EMPTY = new Level(List.of(), null, false);
 
         public Level(List<String> inner, @Nullable String file, boolean hasLink) {

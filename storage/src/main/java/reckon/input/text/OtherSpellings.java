@@ -24,8 +24,7 @@ final class OtherSpellings {
                     .replace("DAY", "(0?[1-9]|[12]\\d|3[01])")
                     .replace("YEAR", "(\\d\\d){1,2}"));
 
-    private static final Pattern THREE_NUMBERS =
-            Pattern.compile("\\D*+(\\d{1,4})\\D++(\\d\\d?)\\D++(\\d{1,4})(?!\\d)");
+    private static final Pattern THREE_NUMBERS = Pattern.compile("\\D*+(\\d{1,4})\\D++(\\d\\d?)\\D++(\\d{1,4})(?!\\d)");
 
     private OtherSpellings() {}
 

@@ -45,7 +45,8 @@ public final class StoredTypes {
         List<Type> children = new ArrayList<>();
         for (Type child : type.children()) {
             int place = type.kind() == Type.Kind.STRUCT
-                    ? NestedTypes.fieldKeys(other).indexOf(NestedTypes.fieldKeys(type).get(children.size()))
+                    ? NestedTypes.fieldKeys(other)
+                            .indexOf(NestedTypes.fieldKeys(type).get(children.size()))
                     : children.size();
             children.add(place < 0 ? child : filled(child, other.children().get(place)));
         }
@@ -54,7 +55,8 @@ public final class StoredTypes {
 
     /** With INTEGER for each number, and for each field without a type. */
     public static Type withIntegers(Type type) {
-        return NestedTypes.withLeaves(shown(type), leaf -> leaf.isExact() || leaf.isFloatingPoint() ? Type.INTEGER : leaf);
+        return NestedTypes.withLeaves(
+                shown(type), leaf -> leaf.isExact() || leaf.isFloatingPoint() ? Type.INTEGER : leaf);
     }
 
     /** Whether a column can have no value but NULL, or lists and structs of that, and so says nothing of its type. */
