@@ -22,5 +22,7 @@ warehouse. So that folder is not made again either, until the operator creates i
 operator who says it wrongly, with the commands of the first installation. A second flag would be among those commands, so it would refuse only the sound set-up scripts that lack it.
 
 **Left.** New or read-only credentials with an empty S3 prefix, or with a folder that someone has made, are the same bytes as a first installation. Only `--last-seen` tells them apart.
+A second reading found no sign either: the old workers and clients cannot reach coordinators with new credentials, and another warehouse in the same bucket is ordinary.
+The proof does not cover a prefix into which a restore has so far copied only data, and neither a manifest nor an entry. That could be told apart, and was not tried.
 
 **Test.** `WarehouseIdentityTest.coordinatorsThatAreSetUpAfresh...` and `.norDoThoseWhoseCredentials...`.

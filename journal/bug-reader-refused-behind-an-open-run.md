@@ -13,6 +13,9 @@ One read `claimed` of an index that a run without a plan was the first to declar
 misspelt column would then wait for the whole night to be told so, and all later runs would wait behind it, which is both commoner and worse than a refusal that a repeat mends.
 The exact fix needs the columns of open runs.
 
+**Open: it holds up later runs.** All of its paths are now known at admission, so it could let runs pass that write under none of them. That was not built. Its tables, series and indexes
+would still be unknown to the ledger, whose rules against a second bill judge a pipeline's first index by the open runs before it.
+
 Such a run also [listed its input late](bug-waiting-reader-lists-late.md).
 
 **Test.** `UnplannedRunsTest` has the fix and the open case.

@@ -153,6 +153,16 @@ final class Turns {
                         && book.published().wouldChange(run, first.profile().paths()));
     }
 
+    /** The last path of a run without a plan stands for anything, and the others are those of its SQL. */
+    private boolean mayBringWhatItLacks(Run earlier, Run unplanned) {
+        List<PublishedPath> paths = unplanned.profile().paths();
+        return earlier.isUnplanned()
+                || book.published().wouldChange(earlier, paths.subList(0, paths.size() - 1))
+                || earlier.profile().use().declared().stream()
+                        .anyMatch(index ->
+                                book.published().indexes().columnsOf(index).isEmpty());
+    }
+
     /** That one would stand again if its replacement were made void, and might then need claims in the run's indexes. */
     private boolean hidesARunLike(Run replacement, Run run) {
         return !run.profile().use().declared().isEmpty()
@@ -177,20 +187,41 @@ final class Turns {
 
     /** The undecided runs at one moment, in the order in which they get their turns. */
     private final class Line {
-        final List<Run> runs = new ArrayList<>(book.undecided());
+        final List<Run> runs = new ArrayList<>();
         private final Map<String, Priority> ranks = new HashMap<>();
         private final List<Run> started;
 
         Line() {
-            Priority lowest = Priority.HIGH;
-            for (Run run : runs) {
-                Priority own = run.terms().rank();
-                lowest = !run.isTrial() && lowest.isAbove(own) ? own : lowest;
-                // It cannot be planned before the earlier runs have published.
-                ranks.put(run.id(), run.isUnplanned() ? lowest : own);
+            for (Run run : book.undecided()) {
+                ranks.put(run.id(), run.terms().rank());
+                if (run.isUnplanned()) {
+                    lendRankOf(run);
+                }
+                runs.add(run);
             }
-            runs.sort(Comparator.comparing(this::rankOf).reversed());
+            sortByRank();
             started = Lists.filter(runs, run -> run.state() == State.RUNNING);
+        }
+
+        /** The earlier runs without which it cannot be planned must stay ahead of it, and so must those that they wait for. */
+        private void lendRankOf(Run unplanned) {
+            sortByRank();
+            List<Run> needed = new ArrayList<>();
+            for (Run earlier : runs.reversed()) {
+                if (!earlier.isTrial()
+                        && rankOf(unplanned).isAbove(rankOf(earlier))
+                        && (mayBringWhatItLacks(earlier, unplanned)
+                                || needed.stream()
+                                        .anyMatch(
+                                                next -> conflict(earlier, next).isPresent()))) {
+                    needed.add(earlier);
+                    ranks.put(earlier.id(), rankOf(unplanned));
+                }
+            }
+        }
+
+        private void sortByRank() {
+            runs.sort(Comparator.comparing(this::rankOf).reversed());
         }
 
         private Priority rankOf(Run run) {

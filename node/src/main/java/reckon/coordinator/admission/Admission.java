@@ -434,10 +434,11 @@ public final class Admission {
                 List<Run> open = mayWait && e.kind() == ReckonException.Kind.USAGE
                         ? openBeside(published, submission.key())
                         : List.of();
-                List<String> awaited = view.awaitedFrom(open);
-                if (!awaited.isEmpty()
+                if (!view.awaitedFrom(open).isEmpty()
                         || Unplanned.onlyReadsOneOf(view.indexesAwaitedFrom(open), submission.request())) {
-                    return new Prepared(Unplanned.command(submission, awaited, list(submission)), null);
+                    return new Prepared(
+                            Unplanned.command(submission, Unplanned.publishedPathsOf(submission), list(submission)),
+                            null);
                 }
                 if (retired(visibleRuns()) == retired(published)
                         && amendments.equals(services.majority().read(LedgerView::amendments))) {

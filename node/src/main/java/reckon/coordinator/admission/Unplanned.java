@@ -13,6 +13,8 @@ import reckon.net.Sha256;
 import reckon.plan.Json;
 import reckon.plan.RunProfile;
 import reckon.plan.StoredFormat;
+import reckon.sql.apart.Binders;
+import reckon.sql.bind.BindSettings;
 import reckon.sql.index.Declarations;
 
 /**
@@ -40,11 +42,21 @@ public record Unplanned(PipelineRequest request, @Nullable AdmittedListing listi
                         .containsAll(indexes);
     }
 
-    /** @param awaited the paths that it is known to read */
-    static Command.Admit command(Submission submission, List<String> awaited, @Nullable AdmittedListing listing) {
+    /** Binding has stopped at the first table that is missing, and a later statement may lack another. It blocks. */
+    static List<String> publishedPathsOf(Submission submission) {
         PipelineRequest request = submission.request();
-        List<String> reads =
-                Stream.concat(awaited.stream(), Stream.of(ANYTHING)).toList();
+        var settings = new BindSettings(request.variables(), submission.time(), request.timeZone());
+        return Binders.SHARED.sourcesOf(request.file(), request.sql(), settings).stream()
+                .filter(spec -> spec.published() && !spec.readsClaims())
+                .flatMap(spec -> spec.globs().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** @param named the paths that it is known to read */
+    static Command.Admit command(Submission submission, List<String> named, @Nullable AdmittedListing listing) {
+        PipelineRequest request = submission.request();
+        List<String> reads = Stream.concat(named.stream(), Stream.of(ANYTHING)).toList();
         return new Command.Admit(
                 submission.key(),
                 Sha256.of(Json.TEXT.writeValueAsString(

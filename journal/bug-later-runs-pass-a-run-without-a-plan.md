@@ -1,0 +1,17 @@
+# Later runs passed a night that had no plan yet
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A night waited for the first publication of its rates, while an unrelated `low` backfill was open. A later report was published without that night, and the next night took the lower numbers.
+
+**Cause.** To stay behind all earlier runs, a run without a plan took the lowest rank among them. Later runs of its own priority then stood ahead of it.
+
+**Fix.** It keeps its rank, and lends it to the earlier, lower runs that it may need: those that write under one of its paths, declare a new index or have no plan either, and those that these wait for.
+The line stays one order, so no runs can wait for each other in a circle.
+
+**Weighed.** Lending the rank to all earlier runs is simpler, but tonight's bill would then wait for every backfill. Letting it wait for lower runs without lending its rank can deadlock:
+the lower run waits for a later one that numbers, which waits for the run without a plan.
+
+**Cost.** Like any other run, it now goes ahead of lower runs that it does not need.
+
+**Test.** `UnplannedTurnsTest`, of whose four cases three failed before. Its random queues also passed once with 40,000 seeds.
