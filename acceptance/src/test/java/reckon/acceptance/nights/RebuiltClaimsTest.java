@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +101,38 @@ class RebuiltClaimsTest {
                                     .json(),
                             "billed"))
                     .containsExactly("7", "8");
+        }
+    }
+
+    @Test
+    void keysThatHangOnUnknownMicrosecondsOfTheClockAreNotGuessed(@TempDir Path folder) throws IOException {
+        String all = "CREATE TABLE billed AS SELECT id, now() AS issued FROM 'in.parquet' WHERE to_timestamp(id) < now()";
+        String sample = all + " ORDER BY hash(id, now()) LIMIT 5";
+        String oldest = all + " ORDER BY now() - to_timestamp(id) DESC LIMIT 5";
+        String index = "; CREATE UNIQUE INDEX ids ON billed (id)";
+        try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
+            cluster.writeInput("in.parquet", "FROM range(1000) t(id)");
+            var night = cluster.run("tuesday", sample).expect(0).json();
+            String ids = String.join(", ", rows("SELECT id FROM '" + cluster.warehouse() + "/tuesday/billed/*.parquet'"));
+            cluster.call("retire", "tuesday", "--forget").expect(0);
+            adoptTuesday(cluster, sample + index, "--unverified").expect(0);
+
+            // Now nothing tells its release, as for a night of 0.9.0.
+            Files.delete(accountIn(cluster.warehouse()));
+            assertThat(adoptTuesday(cluster, sample + index, "--unverified").expect(2).err())
+                    .contains("microseconds", night.path("submitted").asString());
+            adoptTuesday(cluster, oldest + index, "--unverified").expect(0);
+
+            String instant = "TIMESTAMPTZ '" + night.path("submitted").asString() + "'";
+            adoptTuesday(cluster, sample.replace("now()", instant) + index, "--unverified").expect(0);
+            assertThat(cluster.run("again", all + " AND id IN (" + ids + ")" + index).expect(2).err())
+                    .contains("5 key(s)", "by 'tuesday'");
+        }
+    }
+
+    private static Path accountIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(file -> file.getFileName().toString().startsWith("account-")).findFirst().orElseThrow();
         }
     }
 

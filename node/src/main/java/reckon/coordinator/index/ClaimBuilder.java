@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.TableOutline;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
@@ -165,23 +167,30 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         List<IndexHistory.Held> whole =
                 Lists.filter(standing, held -> admission.checks.areWhole(held.run(), held.claims()));
         IndexHistory others = new IndexHistory(key, runs.getFirst().getValue(), whole, null, List.of());
-        admission.awaitedAdoptions.put(
+        PipelineRequest own = requestFor(key, queries, AdoptionSql.pipeline(queries, target.names, others), request);
+        withOwnRun(
                 key,
-                view -> scene.published
-                        .apply(view)
-                        .show(name -> name.equals(key) ? others : scene.claimed.apply(name)));
-        try {
-            buildUnder(
-                    key,
-                    target,
-                    runs,
-                    requestFor(key, queries, AdoptionSql.pipeline(queries, target.names, others), request),
-                    scene);
-        } finally {
-            admission.awaitedAdoptions.remove(key);
-        }
+                target,
+                own,
+                view -> scene.published.apply(view).show(name -> name.equals(key) ? others : scene.claimed.apply(name)),
+                run -> keep(run, target, runs, scene));
         return Set.copyOf(Lists.map(standing, IndexHistory.Held::run))
                 .containsAll(Lists.map(standingBeside(target.index, keys), IndexHistory.Held::run));
+    }
+
+    /** Computes the keys of each query, and keeps none. */
+    boolean areTheSame(Target target, List<Keys> queries, PipelineRequest request, Scene scene) {
+        // The outline of a table of one number holds that number.
+        Set<List<TableOutline>> found = new HashSet<>();
+        for (Keys keys : queries) {
+            String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
+            PipelineRequest own = requestFor(key, List.of(keys), AdoptionSql.fingerprint(keys, target.names), request);
+            withOwnRun(key, target, own, view -> scene.published.apply(view).show(scene.claimed), run -> {
+                found.add(run.profile().contents());
+                services.majority().apply(new Command.Retire(key, true));
+            });
+        }
+        return found.size() == 1;
     }
 
     /** None for a replaced run, whose keys others may have taken since. */
@@ -217,12 +226,17 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         return Claims.folderOf(index, key + " " + position);
     }
 
-    private void buildUnder(
-            String key,
-            Target target,
-            List<Map.Entry<Keys, List<KeyColumn>>> runs,
-            PipelineRequest request,
-            Scene scene) {
+    private void withOwnRun(
+            String key, Target target, PipelineRequest request, Consumer<PublishedView> view, Consumer<Run> reader) {
+        admission.awaitedAdoptions.put(key, view);
+        try {
+            reader.accept(publish(key, target, request));
+        } finally {
+            admission.awaitedAdoptions.remove(key);
+        }
+    }
+
+    private Run publish(String key, Target target, PipelineRequest request) {
         Run run = await(
                 admission.admit(request, key, Caller.CLUSTER.name()),
                 now -> !now.state().isUndecided() && now.state() != Run.State.COMMITTED);
@@ -232,6 +246,11 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
                     "The claims of earlier runs in the unique index %s could not be built: %s"
                             .formatted(target.index, run.result().error()));
         }
+        return run;
+    }
+
+    private void keep(Run run, Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, Scene scene) {
+        String key = run.key();
         List<OutputFile> files = filesOf(run);
         for (int table = 0; table < scene.compared.size(); table++) {
             if (Claims.rowsIn(ofTable(files, AdoptionSql.differenceOf(table))) > 0) {

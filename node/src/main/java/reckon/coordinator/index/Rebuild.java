@@ -3,10 +3,13 @@ package reckon.coordinator.index;
 import static reckon.coordinator.index.AdoptionRequest.mistake;
 import static reckon.coordinator.index.AdoptionRequest.require;
 
+import java.lang.module.ModuleDescriptor.Version;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
+import reckon.coordinator.RunRecords;
 import reckon.coordinator.admission.InputVersions;
 import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.admission.Variables;
@@ -51,6 +55,11 @@ import reckon.sql.script.Wording;
  * @param warnings gets what could not be proved
  */
 record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified, Collection<String> warnings) {
+    /** Earlier releases gave a run's clock microseconds, and did not keep them. */
+    private static final Version KEEPS_ITS_CLOCK = Version.parse("0.14.0");
+
+    private static final List<Integer> TRIED_MICROSECONDS = List.of(0, 538, 999);
+
     void adopt(Run run, List<String> names) {
         Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         requireItsVariables(run);
@@ -117,6 +126,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         StringBuilder preamble = new StringBuilder(AdoptionSql.asItRan(request.file(), request.sql(), admitted));
         List<String> compared = new ArrayList<>();
+        var target = new ClaimBuilder.Target(index);
+        boolean comparesKeys = false;
         for (String table : Lists.filter(tablesOf(run), name -> !name.equals(RunProfile.REJECTS_TABLE))) {
             if (!past.gone().isEmpty() && changed.contains(table) && !changed.contains(indexed)) {
                 warnings.add("The table %s is not compared, since a run that it read is gone.".formatted(table));
@@ -126,6 +137,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             if (!columns.isEmpty()) {
                 preamble.append(AdoptionSql.comparison(run.key(), table, columns, compared.size()));
                 compared.add(table);
+                comparesKeys |= table.equalsIgnoreCase(indexed)
+                        && Lists.map(columns, column -> column.name().toLowerCase(Locale.ROOT)).containsAll(target.names());
             }
         }
         if (compared.isEmpty()
@@ -133,13 +146,40 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                         && dependsOnlyOnItsRequest(pipeline, past))) {
             goOnWithout("Run '%s' has no table left that this pipeline's can be compared with.".formatted(run.key()));
         }
-        var target = new ClaimBuilder.Target(index);
         var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), indexed));
-        builder.adopt(
-                target,
-                Map.of(keys, index.columns()),
-                request,
-                new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared, onOtherCount));
+        var scene = new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared, onOtherCount);
+        if (!comparesKeys && Clock.isMentioned(Fragment.of(request.sql())) && !hasKeptItsClock(run)) {
+            requireSameKeysWithinItsMillisecond(admitted, target, keys, scene);
+        }
+        builder.adopt(target, Map.of(keys, index.columns()), request, scene);
+    }
+
+    private boolean hasKeptItsClock(Run run) {
+        try {
+            return new RunRecords(builder.services(), run)
+                    .account()
+                    .filter(account -> Version.parse(account.release()).compareTo(KEEPS_ITS_CLOCK) >= 0)
+                    .isPresent();
+        } catch (ReckonException e) {
+            if (e.kind() == ReckonException.Kind.TRANSIENT) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private void requireSameKeysWithinItsMillisecond(
+            Instant admitted, ClaimBuilder.Target target, AdoptionSql.Keys keys, ClaimBuilder.Scene scene) {
+        List<AdoptionSql.Keys> tries = Lists.map(TRIED_MICROSECONDS, micros -> {
+            String then = AdoptionSql.asItRan(request.file(), request.sql(), admitted.plus(micros, ChronoUnit.MICROS));
+            return new AdoptionSql.Keys(keys.run(), then, keys.query());
+        });
+        require(
+                builder.areTheSame(target, tries, request, scene),
+                ("The keys of run '%s' depend on the microseconds of now(), which releases before 0.14.0 did not keep."
+                                + " It lay in the millisecond from %s, and from 0.14.0 on at its start. If you know the instant,"
+                                + " write it in place of now() in a copy of the SQL. Otherwise use --from while the run has its tables, or --skip.")
+                        .formatted(keys.run(), admitted));
     }
 
     private IndexHistory seenBy(Run run, String name, Pipeline pipeline) {

@@ -1,5 +1,6 @@
 package reckon.sql.bind;
 
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,7 +78,9 @@ final class StatementBinder {
         this.plain = plain;
         this.settings = settings;
         this.steps = new Steps(columns);
-        this.context = new Context(columns, new Constants(plain), new Clock(settings.admitted()), steps);
+        // The ledger keeps no more, and a run that is bound again must read the same clock.
+        Clock clock = new Clock(settings.admitted().truncatedTo(ChronoUnit.MILLIS));
+        this.context = new Context(columns, new Constants(plain), clock, steps);
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
         this.casts = new HiddenCasts(session);

@@ -1,7 +1,6 @@
 package reckon.sql.dialect;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -74,9 +73,7 @@ public record Clock(Instant admitted) {
 
     public Expr as(Kind kind) {
         if (kind == Kind.TIMESTAMPTZ) {
-            // The ledger keeps no more, and a run that is bound again must read the same clock.
-            String text = admitted.truncatedTo(ChronoUnit.MILLIS).toString();
-            return new Expr.Cast(new Expr.Literal(Type.VARCHAR, text), Type.of(kind), false);
+            return new Expr.Cast(new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(kind), false);
         }
         return new Expr.Cast(as(kind == Kind.TIME ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ), Type.of(kind), false);
     }

@@ -134,6 +134,13 @@ public final class AdoptionSql {
         return "SELECT " + Sql.commas(columns, Sql::identifier) + " FROM " + Sql.identifier(table);
     }
 
+    /** A pipeline whose only table has one number, which follows from the set of the keys. */
+    public static String fingerprint(Keys keys, List<String> columns) {
+        return """
+                %sCREATE TABLE adopted_fingerprint AS SELECT CAST(coalesce(bit_xor(hash(%s)), 0) >> 1 AS BIGINT) AS keys \
+                FROM (SELECT DISTINCT * FROM (%s) billed(%2$s))""".formatted(keys.preamble, ClaimedKeys.keys(columns), keys.query);
+    }
+
     /** The output that has the distinct keys of the run at this position. */
     public static String tableOf(int run) {
         return Amendment.Adopted.TABLE_PREFIX + run;
