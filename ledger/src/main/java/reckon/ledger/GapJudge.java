@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ final class GapJudge {
 
     /** The runs that declare the index, in their turns. It is filled only if some run needs an excuse. */
     private final NavigableSet<Run> nights = new TreeSet<>(PublishedRuns.IN_TURNS);
+
+    /** It is set with them. */
+    private Predicate<Run> mayHaveBeenExcused = _ -> true;
 
     GapJudge(Gaps gaps, RunProfile pipeline, Look own) {
         this.gaps = gaps;
@@ -63,6 +67,7 @@ final class GapJudge {
 
     List<Run> unexcused(List<Run> alike, @Nullable String key) {
         nights.addAll(gaps.declaring());
+        mayHaveBeenExcused = anyExcuse();
         List<Run> unsettled = Lists.filter(alike, run -> !wasPassed(run) && !isSkipped(run));
         if (unsettled.isEmpty()) {
             return unsettled;
@@ -127,7 +132,7 @@ final class GapJudge {
 
     /**
      * From stored format 6 on, only an amendment lets an index's first run pass a like one, or any run pass its own
-     * pipeline without the index. If there is none, a restore has lost it.
+     * pipeline without the index, or one that nothing else could excuse. If there is none, a restore has lost it.
      */
     private boolean hasLostItsEntry(Run run) {
         Run next = nights.higher(run);
@@ -139,9 +144,23 @@ final class GapJudge {
         }
         Look look = Look.of(run);
         Look night = Look.of(next);
-        return nights.lower(run) == null
-                ? look.isLike(night)
-                : look.indexes().isEmpty() && !look.hasANameBeyond(night) && !night.hasANameBeyond(look);
+        boolean isItself = look.indexes().isEmpty() && !look.hasANameBeyond(night) && !night.hasANameBeyond(look);
+        return look.isLike(night) && (nights.lower(run) == null || isItself || !mayHaveBeenExcused.test(run));
+    }
+
+    /** By a pattern, as a neighbour's, or because an earlier release let its like pass, even if that holds no longer. */
+    private Predicate<Run> anyExcuse() {
+        List<String> patterns = gaps.patterns();
+        List<String> neighbours = Lists.filter(gaps.published().indexes().names(), gaps::hasASkipWith);
+        Set<Set<String>> accustomed = gaps.withoutClaims().stream()
+                .filter(run -> run.profile().use().buildsClaims() == null
+                        || run.profile().indexes() == null
+                        || gaps.skipsOf(run).stream().anyMatch(skip -> skip.scope() == null))
+                .map(run -> Look.of(run).tables())
+                .collect(Collectors.toSet());
+        return run -> Gaps.matches(run, patterns)
+                || !Collections.disjoint(gaps.indexesOf(run), neighbours)
+                || accustomed.contains(Look.of(run).tables());
     }
 
     private static boolean isBefore(Run run, Optional<Run> other) {

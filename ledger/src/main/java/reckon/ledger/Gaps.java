@@ -36,8 +36,7 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** For each kind of key among these runs, a pattern that spares the index's own runs and these keys. */
     Stream<String> patternsFor(List<Run> others, List<String> keys) {
-        List<String> own =
-                Lists.join(keys, Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key));
+        List<String> own = Lists.join(keys, Lists.map(ownRuns(), Run::key));
         return others.reversed().stream()
                 .map(run -> AdoptAdvice.patternsOf(run.key()))
                 .distinct()
@@ -79,6 +78,10 @@ public record Gaps(PublishedRuns published, String index) {
                 new Declaring(index), (_, any) -> any.profile().use().declared().contains(index));
     }
 
+    private List<Run> ownRuns() {
+        return Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED));
+    }
+
     Optional<Run> lastDeclaring(Predicate<Look> wanted) {
         return declaring().reversed().stream()
                 .filter(run -> wanted.test(Look.of(run)))
@@ -93,10 +96,11 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** A pattern that also matches the index's own nights tells nothing of a later run. */
     List<String> skippedPatterns() {
-        return scopes().flatMap(scope -> Stream.ofNullable(scope.pattern()))
-                .distinct()
-                .filter(pattern -> declaring().stream().noneMatch(run -> matches(run, List.of(pattern))))
-                .toList();
+        return Lists.filter(patterns(), pattern -> ownRuns().stream().noneMatch(run -> matches(run, List.of(pattern))));
+    }
+
+    List<String> patterns() {
+        return scopes().flatMap(scope -> Stream.ofNullable(scope.pattern())).distinct().toList();
     }
 
     Stream<Amendment.Scope> scopes() {
@@ -132,6 +136,10 @@ public record Gaps(PublishedRuns published, String index) {
     boolean hasAnOldSkipWith(String other) {
         return Lists.join(skipsBetween(index, other), skipsBetween(other, index)).stream()
                 .anyMatch(skip -> skip.scope() == null);
+    }
+
+    boolean hasASkipWith(String other) {
+        return !skipsBetween(index, other).isEmpty() || !skipsBetween(other, index).isEmpty();
     }
 
     private List<Amendment.Skipped> skipsBetween(String skipping, String skipped) {

@@ -353,7 +353,7 @@ public final class PublishedRuns {
     }
 
     /** Whether publishing a run changes what one of the paths shows, by its own tables or by hiding another's. */
-    boolean wouldChange(Run writer, List<PublishedPath> paths) {
+    public boolean wouldChange(Run writer, List<PublishedPath> paths) {
         Stream<Run> hidden = lineFrom(writer.profile().replaces()).stream().limit(1);
         return Stream.concat(Stream.of(writer), hidden)
                 .anyMatch(run -> paths.stream().anyMatch(path -> wouldShow(run, path)));

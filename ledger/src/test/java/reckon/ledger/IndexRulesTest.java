@@ -464,6 +464,31 @@ class IndexRulesTest {
         refuse(pipeline(tables, "NEW", day("1")), "--run monday --run wednesday");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"invoices,lines,totals", "invoices", "invoices,items"})
+    void alsoIfTheIndexCameBackWithOtherTables(String later) {
+        List<String> tables = List.of("invoices", "lines");
+        List<String> edited = List.of(later.split(","));
+        ledger.publish("monday", pipeline(tables, "INV", day("1")));
+        ledger.publish("tuesday", pipeline(tables, "NEW"));
+        amend(List.of(new Amendment.Adopted("tuesday", day("2"))));
+        ledger.publish("wednesday", pipeline(edited, "INV", day("3")));
+        loseTheAmendments();
+        refuse(pipeline(edited, "INV", day("2")), "--run tuesday");
+    }
+
+    @Test
+    void aPatternOfAdoptedNightsExcusesNoLaterOne() {
+        List<String> tables = List.of("invoices");
+        ledger.publish("january-1", pipeline(tables, "OLD"));
+        ledger.publish("january-2", pipeline(tables, "OLD"));
+        amend(List.of(new Amendment.Adopted("january-2", day("2"))));
+        skip("january-1", pipeline(tables, "INV", day("3")), "january-*");
+        ledger.publish("february-1", pipeline(tables, "INV", day("3")));
+        ledger.publish("january-late", pipeline(tables, "OLD"));
+        refuse(pipeline(tables, "INV", day("4")), "1 run(s)", "--run january-late");
+    }
+
     @Test
     void upgradedNeighboursBeginANewSeriesTogether() {
         List<String> north = List.of("invoices", "totals");

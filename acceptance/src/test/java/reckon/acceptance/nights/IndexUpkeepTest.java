@@ -428,6 +428,37 @@ class IndexUpkeepTest {
     }
 
     @Test
+    void anEqualCountOfKeysProvesNothingOnceEarlierClaimsAreForgotten() throws IOException {
+        String sql = """
+                CREATE VIEW unbilled AS FROM 'in.parquet' ANTI JOIN claimed('$own') USING (id);
+                CREATE TABLE $own_billed AS FROM unbilled u WHERE NOT EXISTS (FROM unbilled e WHERE e.id < u.id);
+                """ + INDEX;
+        office.publish("first", sql);
+        office.publish("second", sql);
+        office.retire("second");
+        office.forgetAll();
+        assertThat(office.adopt(sql, "--run=$own-second").expect(2).err()).contains("oldest first");
+
+        office.adopt(sql, "--run=$own-first").expect(0);
+        office.adopt(sql, "--run=$own-second").expect(0);
+        assertThat(office.refusal("all", IDS + INDEX)).contains("(1) by '" + office.key("second"));
+    }
+
+    @Test
+    void aNightIsRebuiltWithTheNumbersThatItDrew() throws IOException {
+        String sql = """
+                CREATE TABLE $own_invoices AS SELECT next_number('$own', row_number() OVER (ORDER BY id)) AS n, id FROM 'in.parquet';
+                CREATE TABLE $own_billed AS SELECT id FROM $own_invoices WHERE n IN (1, 6);
+                """ + INDEX;
+        office.publish("first", sql);
+        office.publish("second", sql);
+        office.retire("second");
+        office.forgetAll();
+        office.adopt(sql, "--run=$own-second").expect(0);
+        assertThat(office.refusal("all", IDS + INDEX)).contains("(2) by '" + office.key("second"));
+    }
+
+    @Test
     void anAdoptedNightThatWasReplacedIsBuiltAgain() {
         office.publish("first", IDS);
         office.adoptRuns(IDS + INDEX, "first").expect(0);

@@ -12,12 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.cluster.Manual;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.plan.Installation;
+import java.time.Duration;
+import reckon.client.Client;
+import reckon.local.LocalCluster;
+import reckon.acceptance.faults.Wait;
 import reckon.plan.Lists;
 
 /** Claims that are computed from a night's old input, where a test needs a cluster of its own. */
@@ -128,6 +133,84 @@ class RebuiltClaimsTest {
             assertThat(cluster.run("again", all + " AND id IN (" + ids + ")" + index).expect(2).err())
                     .contains("5 key(s)", "by 'tuesday'");
         }
+    }
+
+    @Test
+    void aNightIsRebuiltWithoutACorrectionThatCameWhileItRan(@TempDir Path folder) throws IOException {
+        try (RunningCluster cluster = new RunningCluster(folder, "--workers", 1, "--worker-memory", "900m", "--slots", 2)) {
+            cluster.writeInput("in.parquet", "FROM range(1, 4) t(id)");
+            long rows = 5_000_000;
+            while (!isCorrectedMeanwhile(cluster, rows)) {
+                rows *= 2;
+            }
+            cluster.call("retire", "night-" + rows, "--forget").expect(0);
+            cluster.call("index", "forget", "ids" + rows, "--all").expect(0);
+            List<Object> adopt = List.of("index", "adopt", cluster.pipeline(nightOf(rows)), "--run=night-" + rows, "--input", cluster.input());
+            assertThat(cluster.call(adopt.toArray()).expect(2).err()).contains("-b' was published while", "not read");
+
+            cluster.call("index", "adopt", cluster.pipeline(nightOf(rows).replace("range(" + rows, "range(1")), "--run=night-" + rows, "--input", cluster.input(), "--unverified").expect(0);
+
+            assertThat(table(cluster.run("seen", "CREATE TABLE seen AS FROM claimed('ids" + rows + "')").expect(0).json(), "seen"))
+                    .containsExactly("2", "3");
+        }
+    }
+
+    /** The longer its check, the likelier the correction is in time. */
+    private static boolean isCorrectedMeanwhile(RunningCluster cluster, long rows) throws IOException {
+        String holds = "holds-" + rows;
+        cluster.run(holds + "-a", "CREATE TABLE holds AS SELECT 1 AS id").expect(0);
+        submit(cluster, "night-" + rows, nightOf(rows), "running", "published");
+        cluster.run(holds + "-b", "CREATE TABLE holds AS SELECT 2 AS id", "--replaces", holds + "-a").expect(0);
+        boolean wasInTime = stateOf(cluster, "night-" + rows).equals("running");
+        cluster.run("night-" + rows, nightOf(rows)).expect(0);
+        return wasInTime;
+    }
+
+    private static String nightOf(long rows) {
+        return """
+                CREATE TABLE billed%d AS FROM 'in.parquet' ANTI JOIN 'published/holds-%1$d-*/holds/*.parquet' USING (id);
+                CREATE UNIQUE INDEX ids%1$d ON billed%1$d (id);
+                FROM range(%1$d) t(i) WHERE md5(i::VARCHAR) = '';
+                """.formatted(rows);
+    }
+
+    @Test
+    void anAdoptionDoesNotPassACommitThatIsNotVisible(@TempDir Path folder) throws IOException {
+        String plain = "CREATE TABLE billed AS FROM 'in.parquet';";
+        String night = plain + "CREATE UNIQUE INDEX ids ON billed (id);";
+        try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
+            cluster.writeInput("in.parquet", "FROM range(3) t(id)");
+            cluster.run("tuesday", plain).expect(0);
+            cluster.call("index", "adopt", cluster.pipeline(night), "--run=tuesday", "--skip").expect(0);
+            submit(cluster, "endless", night + "FROM range(1000000000000000) t(i) WHERE hash(i) = 7", "running");
+            submit(cluster, "wednesday", night, "queued");
+            Path inTheWay = Files.createDirectories(cluster.warehouse().resolve("wednesday/foreign"));
+            cluster.call("cancel", "endless");
+            Wait.until("it is committed", () -> stateOf(cluster, "wednesday").equals("committed"));
+
+            assertThat(adoptTuesday(cluster, night).expect(2).err()).contains("'wednesday', which is committed");
+            Files.delete(inTheWay);
+            Wait.until("it is published", () -> stateOf(cluster, "wednesday").equals("published"));
+            assertThat(adoptTuesday(cluster, night).expect(0).out()).contains("3 key(s)");
+        }
+    }
+
+    private static void submit(RunningCluster cluster, String key, String sql, String... states) {
+        var _ = clientOf(cluster)
+                .post("/v1/runs", Map.of("key", key, "sql", sql, "input", cluster.input().toString()));
+        Wait.until(key + " is " + states[0], () -> List.of(states).contains(stateOf(cluster, key)));
+    }
+
+    private static String stateOf(RunningCluster cluster, String key) {
+        return clientOf(cluster)
+                .get(Client.runPath(key))
+                .filter(run -> !run.path("run_id").asString("").isEmpty())
+                .map(run -> run.path("state").asString())
+                .orElse("");
+    }
+
+    private static Client clientOf(RunningCluster cluster) {
+        return Uncheck.get(() -> new LocalCluster(cluster.dir()).client(Duration.ofMinutes(1)));
     }
 
     private static Path accountIn(Path folder) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,7 @@ class HidingMacrosTest {
     @Test
     void anAdoptionsOwnStatementsGetTheFunctions() {
         String sql =
-                AdoptionSql.asItRan("night.sql", MACROS, Instant.EPOCH) + "CREATE TABLE r AS SELECT min(id) FROM t";
+                AdoptionSql.asItRan("night.sql", MACROS, Instant.EPOCH, new TreeMap<>()) + "CREATE TABLE r AS SELECT min(id) FROM t";
         assertThat(RunningCluster.rows(
                         "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
                 .containsExactly("1");

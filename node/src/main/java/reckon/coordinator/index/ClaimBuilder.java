@@ -29,6 +29,7 @@ import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.Column;
@@ -55,6 +56,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost scheduler, Admission admission) {
     private static final int RUNS_AT_ONCE = 200;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+    private static final Duration USUAL_PUBLICATION = Duration.ofSeconds(10);
 
     /** @param columns empty if neither a bound pipeline nor another run has fixed their types */
     record Target(String index, List<String> names, List<KeyColumn> columns) {
@@ -174,6 +176,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
                 own,
                 view -> scene.published.apply(view).show(name -> name.equals(key) ? others : scene.claimed.apply(name)),
                 run -> keep(run, target, runs, scene));
+        awaitCommitsIn(target.index);
         return Set.copyOf(Lists.map(standing, IndexHistory.Held::run))
                 .containsAll(Lists.map(standingBeside(target.index, keys), IndexHistory.Held::run));
     }
@@ -191,6 +194,23 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
             });
         }
         return found.size() == 1;
+    }
+
+    /** A run stands from its commit, but its claims can be compared only once it is visible. */
+    void awaitCommitsIn(String index) {
+        PublishedRuns visible = admission.visibleRuns();
+        for (Run run : services.majority().read(LedgerView::published).all()) {
+            if (visible.find(run.key()).isEmpty() && run.profile().use().declared().contains(index)) {
+                AdoptionRequest.require(
+                        services.changes().await(USUAL_PUBLICATION, () -> services.majority()
+                                .read(view -> view.runEver(run.id()))
+                                .filter(now -> now.state() == Run.State.COMMITTED)
+                                .isEmpty()),
+                        ("The adopted keys cannot be compared with those of run '%s', which is committed and not visible."
+                                        + " Repeat this command once it is published or void.")
+                                .formatted(run.key()));
+            }
+        }
     }
 
     /** None for a replaced run, whose keys others may have taken since. */

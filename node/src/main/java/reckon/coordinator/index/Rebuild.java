@@ -3,7 +3,6 @@ package reckon.coordinator.index;
 import static reckon.coordinator.index.AdoptionRequest.mistake;
 import static reckon.coordinator.index.AdoptionRequest.require;
 
-import java.lang.module.ModuleDescriptor.Version;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
-import reckon.coordinator.RunRecords;
 import reckon.coordinator.admission.InputVersions;
 import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.admission.Variables;
@@ -55,9 +53,6 @@ import reckon.sql.script.Wording;
  * @param warnings gets what could not be proved
  */
 record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified, Collection<String> warnings) {
-    /** Earlier releases gave a run's clock microseconds, and did not keep them. */
-    private static final Version KEEPS_ITS_CLOCK = Version.parse("0.14.0");
-
     private static final List<Integer> TRIED_MICROSECONDS = List.of(0, 538, 999);
 
     void adopt(Run run, List<String> names) {
@@ -67,15 +62,26 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         Pipeline pipeline = builder.bind(request, admitted, past::shownBy);
         // A restore loses a night's tables and records with its claims. Its very request needs none of them as proof.
         boolean isProved = isItsVeryRequest(run, pipeline.sources()) && dependsOnlyOnItsRequest(pipeline, past);
-        Optional<String> doubt = doubtAboutClaimed(run);
-        if (doubt.isPresent() && choosesAmongRows(pipeline, names) && !PastView.isThere(run, builder)) {
-            goOnWithout(doubt.get() + " With other claims, this pipeline may choose other rows than it billed.");
+        Optional<String> doubt = doubtAboutWhatItRead(run, pipeline, names, past);
+        if (doubt.isPresent() && !PastView.isThere(run, builder)) {
+            goOnWithout(doubt.get() + " So this pipeline may choose other rows than it billed.");
         }
         Consumer<String> onOtherCount = complaint -> {
             require(doubt.isPresent() && isItsVeryRequest(run, pipeline.sources()), complaint);
             goOnWithout(complaint + " " + doubt.orElseThrow());
         };
         new Rebuild(builder, request, unverified || isProved, warnings).adopt(run, names, pipeline, past, onOtherCount);
+    }
+
+    /** An equal count of keys settles no such doubt, since one row can take the place of another. */
+    private Optional<String> doubtAboutWhatItRead(Run run, Pipeline pipeline, List<String> indexes, PastView past) {
+        Map<String, String> tables = new TreeMap<>(Declarations.of(request.file(), request.sql()).indexedTables());
+        tables.keySet().retainAll(indexes);
+        List<Integer> readers = ClaimedKeys.linesOfReaders(request.sql());
+        KeyOrigins origins = new KeyOrigins(pipeline.steps());
+        return doubtAboutClaimed(run)
+                .filter(_ -> tables.values().stream().anyMatch(table -> origins.restsOn(table, readers)))
+                .or(() -> past.doubtAbout(pipeline, tables.values()));
     }
 
     private Optional<String> doubtAboutClaimed(Run run) {
@@ -85,14 +91,6 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                         ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
                                         + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first.")
                                 .formatted(run.key(), latest));
-    }
-
-    private boolean choosesAmongRows(Pipeline pipeline, List<String> indexes) {
-        List<Integer> readers = ClaimedKeys.linesOfReaders(request.sql());
-        KeyOrigins origins = new KeyOrigins(pipeline.steps());
-        return Declarations.of(request.file(), request.sql()).indexedTables().entrySet().stream()
-                .anyMatch(table ->
-                        indexes.contains(table.getKey()) && origins.choosesAmongRows(table.getValue(), readers));
     }
 
     private void adopt(Run run, List<String> names, Pipeline pipeline, PastView past, Consumer<String> onOtherCount) {
@@ -123,8 +121,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             require(run.profile().use().declared().contains(index.name()), loss + " Use --from.");
             goOnWithout(loss);
         }
-        Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
-        StringBuilder preamble = new StringBuilder(AdoptionSql.asItRan(request.file(), request.sql(), admitted));
+        StringBuilder preamble = new StringBuilder(asItRan(run, 0));
         List<String> compared = new ArrayList<>();
         var target = new ClaimBuilder.Target(index);
         boolean comparesKeys = false;
@@ -148,38 +145,27 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         }
         var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), indexed));
         var scene = new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared, onOtherCount);
-        if (!comparesKeys && Clock.isMentioned(Fragment.of(request.sql())) && !hasKeptItsClock(run)) {
-            requireSameKeysWithinItsMillisecond(admitted, target, keys, scene);
+        if (!comparesKeys && Clock.isMentioned(Fragment.of(request.sql())) && !past.knowsItsClock()) {
+            requireSameKeysWithinItsMillisecond(run, target, keys, scene);
         }
         builder.adopt(target, Map.of(keys, index.columns()), request, scene);
     }
 
-    private boolean hasKeptItsClock(Run run) {
-        try {
-            return new RunRecords(builder.services(), run)
-                    .account()
-                    .filter(account -> Version.parse(account.release()).compareTo(KEEPS_ITS_CLOCK) >= 0)
-                    .isPresent();
-        } catch (ReckonException e) {
-            if (e.kind() == ReckonException.Kind.TRANSIENT) {
-                throw e;
-            }
-            return false;
-        }
+    private String asItRan(Run run, int microsLater) {
+        Instant now = Instant.ofEpochMilli(run.admittedAtMillis()).plus(microsLater, ChronoUnit.MICROS);
+        return AdoptionSql.asItRan(request.file(), request.sql(), now, run.result().drawn());
     }
 
     private void requireSameKeysWithinItsMillisecond(
-            Instant admitted, ClaimBuilder.Target target, AdoptionSql.Keys keys, ClaimBuilder.Scene scene) {
-        List<AdoptionSql.Keys> tries = Lists.map(TRIED_MICROSECONDS, micros -> {
-            String then = AdoptionSql.asItRan(request.file(), request.sql(), admitted.plus(micros, ChronoUnit.MICROS));
-            return new AdoptionSql.Keys(keys.run(), then, keys.query());
-        });
+            Run run, ClaimBuilder.Target target, AdoptionSql.Keys keys, ClaimBuilder.Scene scene) {
+        List<AdoptionSql.Keys> tries =
+                Lists.map(TRIED_MICROSECONDS, micros -> new AdoptionSql.Keys(run.key(), asItRan(run, micros), keys.query()));
         require(
                 builder.areTheSame(target, tries, request, scene),
                 ("The keys of run '%s' depend on the microseconds of now(), which releases before 0.14.0 did not keep."
                                 + " It lay in the millisecond from %s, and from 0.14.0 on at its start. If you know the instant,"
                                 + " write it in place of now() in a copy of the SQL. Otherwise use --from while the run has its tables, or --skip.")
-                        .formatted(keys.run(), admitted));
+                        .formatted(run.key(), Instant.ofEpochMilli(run.admittedAtMillis())));
     }
 
     private IndexHistory seenBy(Run run, String name, Pipeline pipeline) {

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Receipt.Numbers;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.KeyColumn;
@@ -26,7 +28,7 @@ import reckon.sql.script.Script;
 
 /** Writes the pipelines that compute the claims of runs which did not declare an index. */
 public final class AdoptionSql {
-    private static final String NO_NUMBER = "\"no number\"";
+    private static final String OLD_NUMBER = "\"old number\"";
 
     /**
      * What one run billed.
@@ -70,10 +72,20 @@ public final class AdoptionSql {
         return isPlain ? Sql.glob(name) : Sql.glob(name).replaceAll("[/.]", "[$0]");
     }
 
-    /** The pipeline as it would have run then, but without outputs, checks and numbers. */
-    public static String asItRan(String fileName, String sql, Instant admitted) {
+    /**
+     * The pipeline as it would have run then, but without outputs and checks.
+     *
+     * @param drawn the numbers that it gets again, without drawing them
+     */
+    public static String asItRan(String fileName, String sql, Instant admitted, SortedMap<String, Numbers> drawn) {
         try {
-            return "CREATE MACRO " + NO_NUMBER + "(series, n) AS CAST(n AS BIGINT);\n"
+            return """
+                    CREATE MACRO %s(series, n) AS CAST(n AS BIGINT) \
+                    + coalesce(CAST([%s] AS BIGINT[])[list_position([%s], CAST(series AS VARCHAR))], 0);
+                    """.formatted(
+                                    OLD_NUMBER,
+                                    Sql.commas(List.copyOf(drawn.values()), numbers -> Long.toString(numbers.first() - 1)),
+                                    Sql.commas(List.copyOf(drawn.keySet()), Sql::literal))
                     + String.join(
                             "",
                             Lists.map(
@@ -119,7 +131,7 @@ public final class AdoptionSql {
         List<Fragment.Edit> edits = new ArrayList<>(clock.edits(body));
         IntStream.range(0, body.size())
                 .filter(at -> body.callAt(at).equals("next_number"))
-                .forEach(at -> edits.add(new Fragment.Edit(at, at, NO_NUMBER)));
+                .forEach(at -> edits.add(new Fragment.Edit(at, at, OLD_NUMBER)));
         String name = Sql.identifier(statement.name());
         return switch (statement.kind()) {
             case MACRO -> "CREATE MACRO " + name + body.text(edits) + ";\n";

@@ -74,21 +74,9 @@ public final class KeyOrigins {
         });
     }
 
-    /**
-     * Whether one row can decide over another, so that the step may get as many keys, but others, from fewer rows.
-     *
-     * @param lines of the statements that count
-     */
-    public boolean choosesAmongRows(String name, List<Integer> lines) {
-        return restsOn(
-                name,
-                (step, rel) -> lines.contains(step.line())
-                        && switch (rel) {
-                            case Rel.Limit _, Rel.Dedup _, Rel.Window _ -> true;
-                            case Rel.Aggregate aggregate -> !aggregate.calls().isEmpty();
-                            case Rel.Opaque opaque -> !opaque.tables().isEmpty();
-                            default -> false;
-                        });
+    /** Whether the step is of a statement at one of these lines, or reads one that is. */
+    public boolean restsOn(String name, List<Integer> lines) {
+        return restsOn(name, (step, _) -> lines.contains(step.line()));
     }
 
     /** Whether the step has such an operator, or reads one that rests on it. */
