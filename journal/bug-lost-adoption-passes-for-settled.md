@@ -7,5 +7,4 @@
   If the amendment is missing, the night is asked for again. Another pipeline's runs are asked for too if their skip is lost.
 - **Test.** `IndexRulesTest.aNightWhoseAdoptionIsLostIsAskedForAgain`. `aNightThatAnEarlierReleaseOverlookedExcusesNoLaterOne` had built an old release's
   history from a run of today's format, which is just this loss. Its run now has format 5.
-- **What it cannot see.** Release 0.12.0 let a later night pass that had lost tables or series with its index. A lost adoption of such a night looks the same.
-  `index list` shows it as excused.
+- **Later.** A night with other tables or series is [asked for too](bug-lost-adoption-beside-a-new-table.md).

@@ -11,3 +11,4 @@
 - **Cost.** Amendments have no time, so one from long before the run raises the same doubt.
 - **Wrong guesses.** Storing each amendment's turn would need a new format, and help neither with stored amendments nor with claims that are deleted.
   Counting every window would have asked for `--unverified` in the manual's week, whose window comes before `claimed`.
+- **Later.** The list of operators [missed some choices](bug-rebuilt-keys-proved-by-their-count.md), and is gone.

@@ -6,4 +6,4 @@
 - **Cause.** The run read the clock in microseconds, and the ledger kept milliseconds.
 - **Fix.** `now()` has whole milliseconds, so every later binding reads the same clock. Storing microseconds would have changed the ledger's format.
 - **Test.** `IndexUpkeepTest.rowsThatAHashOfTheClockPickedAreRebuiltExactly`
-- **What cannot be mended.** The microseconds of runs up to 0.13.0 were never stored. Such a run without its tables is still adopted only on the operator's word.
+- **Old runs.** The microseconds of runs up to 0.13.0 were never stored. [Keys that depend on them are refused](bug-old-clock-adopted-as-other-keys.md).

@@ -100,7 +100,9 @@ public record Gaps(PublishedRuns published, String index) {
     }
 
     List<String> patterns() {
-        return scopes().flatMap(scope -> Stream.ofNullable(scope.pattern())).distinct().toList();
+        return scopes().flatMap(scope -> Stream.ofNullable(scope.pattern()))
+                .distinct()
+                .toList();
     }
 
     Stream<Amendment.Scope> scopes() {
@@ -139,7 +141,8 @@ public record Gaps(PublishedRuns published, String index) {
     }
 
     boolean hasASkipWith(String other) {
-        return !skipsBetween(index, other).isEmpty() || !skipsBetween(other, index).isEmpty();
+        return !skipsBetween(index, other).isEmpty()
+                || !skipsBetween(other, index).isEmpty();
     }
 
     private List<Amendment.Skipped> skipsBetween(String skipping, String skipped) {

@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -18,11 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.cluster.Manual;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.plan.Installation;
-import java.time.Duration;
+import reckon.acceptance.faults.Wait;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
-import reckon.acceptance.faults.Wait;
+import reckon.plan.Installation;
 import reckon.plan.Lists;
 
 /** Claims that are computed from a night's old input, where a test needs a cluster of its own. */
@@ -111,33 +111,41 @@ class RebuiltClaimsTest {
 
     @Test
     void keysThatHangOnUnknownMicrosecondsOfTheClockAreNotGuessed(@TempDir Path folder) throws IOException {
-        String all = "CREATE TABLE billed AS SELECT id, now() AS issued FROM 'in.parquet' WHERE to_timestamp(id) < now()";
+        String all =
+                "CREATE TABLE billed AS SELECT id, now() AS issued FROM 'in.parquet' WHERE to_timestamp(id) < now()";
         String sample = all + " ORDER BY hash(id, now()) LIMIT 5";
         String oldest = all + " ORDER BY now() - to_timestamp(id) DESC LIMIT 5";
         String index = "; CREATE UNIQUE INDEX ids ON billed (id)";
         try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
             cluster.writeInput("in.parquet", "FROM range(1000) t(id)");
             var night = cluster.run("tuesday", sample).expect(0).json();
-            String ids = String.join(", ", rows("SELECT id FROM '" + cluster.warehouse() + "/tuesday/billed/*.parquet'"));
+            String ids =
+                    String.join(", ", rows("SELECT id FROM '" + cluster.warehouse() + "/tuesday/billed/*.parquet'"));
             cluster.call("retire", "tuesday", "--forget").expect(0);
             adoptTuesday(cluster, sample + index, "--unverified").expect(0);
 
             // Now nothing tells its release, as for a night of 0.9.0.
             Files.delete(accountIn(cluster.warehouse()));
-            assertThat(adoptTuesday(cluster, sample + index, "--unverified").expect(2).err())
+            assertThat(adoptTuesday(cluster, sample + index, "--unverified")
+                            .expect(2)
+                            .err())
                     .contains("microseconds", night.path("submitted").asString());
             adoptTuesday(cluster, oldest + index, "--unverified").expect(0);
 
             String instant = "TIMESTAMPTZ '" + night.path("submitted").asString() + "'";
-            adoptTuesday(cluster, sample.replace("now()", instant) + index, "--unverified").expect(0);
-            assertThat(cluster.run("again", all + " AND id IN (" + ids + ")" + index).expect(2).err())
+            adoptTuesday(cluster, sample.replace("now()", instant) + index, "--unverified")
+                    .expect(0);
+            assertThat(cluster.run("again", all + " AND id IN (" + ids + ")" + index)
+                            .expect(2)
+                            .err())
                     .contains("5 key(s)", "by 'tuesday'");
         }
     }
 
     @Test
     void aNightIsRebuiltWithoutACorrectionThatCameWhileItRan(@TempDir Path folder) throws IOException {
-        try (RunningCluster cluster = new RunningCluster(folder, "--workers", 1, "--worker-memory", "900m", "--slots", 2)) {
+        try (RunningCluster cluster =
+                new RunningCluster(folder, "--workers", 1, "--worker-memory", "900m", "--slots", 2)) {
             cluster.writeInput("in.parquet", "FROM range(1, 4) t(id)");
             long rows = 5_000_000;
             while (!isCorrectedMeanwhile(cluster, rows)) {
@@ -145,12 +153,30 @@ class RebuiltClaimsTest {
             }
             cluster.call("retire", "night-" + rows, "--forget").expect(0);
             cluster.call("index", "forget", "ids" + rows, "--all").expect(0);
-            List<Object> adopt = List.of("index", "adopt", cluster.pipeline(nightOf(rows)), "--run=night-" + rows, "--input", cluster.input());
+            List<Object> adopt = List.of(
+                    "index",
+                    "adopt",
+                    cluster.pipeline(nightOf(rows)),
+                    "--run=night-" + rows,
+                    "--input",
+                    cluster.input());
             assertThat(cluster.call(adopt.toArray()).expect(2).err()).contains("-b' was published while", "not read");
 
-            cluster.call("index", "adopt", cluster.pipeline(nightOf(rows).replace("range(" + rows, "range(1")), "--run=night-" + rows, "--input", cluster.input(), "--unverified").expect(0);
+            cluster.call(
+                            "index",
+                            "adopt",
+                            cluster.pipeline(nightOf(rows).replace("range(" + rows, "range(1")),
+                            "--run=night-" + rows,
+                            "--input",
+                            cluster.input(),
+                            "--unverified")
+                    .expect(0);
 
-            assertThat(table(cluster.run("seen", "CREATE TABLE seen AS FROM claimed('ids" + rows + "')").expect(0).json(), "seen"))
+            assertThat(table(
+                            cluster.run("seen", "CREATE TABLE seen AS FROM claimed('ids" + rows + "')")
+                                    .expect(0)
+                                    .json(),
+                            "seen"))
                     .containsExactly("2", "3");
         }
     }
@@ -160,7 +186,8 @@ class RebuiltClaimsTest {
         String holds = "holds-" + rows;
         cluster.run(holds + "-a", "CREATE TABLE holds AS SELECT 1 AS id").expect(0);
         submit(cluster, "night-" + rows, nightOf(rows), "running", "published");
-        cluster.run(holds + "-b", "CREATE TABLE holds AS SELECT 2 AS id", "--replaces", holds + "-a").expect(0);
+        cluster.run(holds + "-b", "CREATE TABLE holds AS SELECT 2 AS id", "--replaces", holds + "-a")
+                .expect(0);
         boolean wasInTime = stateOf(cluster, "night-" + rows).equals("running");
         cluster.run("night-" + rows, nightOf(rows)).expect(0);
         return wasInTime;
@@ -181,7 +208,8 @@ class RebuiltClaimsTest {
         try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
             cluster.writeInput("in.parquet", "FROM range(3) t(id)");
             cluster.run("tuesday", plain).expect(0);
-            cluster.call("index", "adopt", cluster.pipeline(night), "--run=tuesday", "--skip").expect(0);
+            cluster.call("index", "adopt", cluster.pipeline(night), "--run=tuesday", "--skip")
+                    .expect(0);
             submit(cluster, "endless", night + "FROM range(1000000000000000) t(i) WHERE hash(i) = 7", "running");
             submit(cluster, "wednesday", night, "queued");
             Path inTheWay = Files.createDirectories(cluster.warehouse().resolve("wednesday/foreign"));
@@ -197,7 +225,9 @@ class RebuiltClaimsTest {
 
     private static void submit(RunningCluster cluster, String key, String sql, String... states) {
         var _ = clientOf(cluster)
-                .post("/v1/runs", Map.of("key", key, "sql", sql, "input", cluster.input().toString()));
+                .post(
+                        "/v1/runs",
+                        Map.of("key", key, "sql", sql, "input", cluster.input().toString()));
         Wait.until(key + " is " + states[0], () -> List.of(states).contains(stateOf(cluster, key)));
     }
 
@@ -215,7 +245,9 @@ class RebuiltClaimsTest {
 
     private static Path accountIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
-            return files.filter(file -> file.getFileName().toString().startsWith("account-")).findFirst().orElseThrow();
+            return files.filter(file -> file.getFileName().toString().startsWith("account-"))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 

@@ -67,8 +67,8 @@ class HidingMacrosTest {
 
     @Test
     void anAdoptionsOwnStatementsGetTheFunctions() {
-        String sql =
-                AdoptionSql.asItRan("night.sql", MACROS, Instant.EPOCH, new TreeMap<>()) + "CREATE TABLE r AS SELECT min(id) FROM t";
+        String sql = AdoptionSql.asItRan("night.sql", MACROS, Instant.EPOCH, new TreeMap<>())
+                + "CREATE TABLE r AS SELECT min(id) FROM t";
         assertThat(RunningCluster.rows(
                         "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/r/*.parquet'"))
                 .containsExactly("1");

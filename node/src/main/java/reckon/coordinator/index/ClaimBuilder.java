@@ -200,12 +200,16 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     void awaitCommitsIn(String index) {
         PublishedRuns visible = admission.visibleRuns();
         for (Run run : services.majority().read(LedgerView::published).all()) {
-            if (visible.find(run.key()).isEmpty() && run.profile().use().declared().contains(index)) {
+            if (visible.find(run.key()).isEmpty()
+                    && run.profile().use().declared().contains(index)) {
                 AdoptionRequest.require(
-                        services.changes().await(USUAL_PUBLICATION, () -> services.majority()
-                                .read(view -> view.runEver(run.id()))
-                                .filter(now -> now.state() == Run.State.COMMITTED)
-                                .isEmpty()),
+                        services.changes()
+                                .await(
+                                        USUAL_PUBLICATION,
+                                        () -> services.majority()
+                                                .read(view -> view.runEver(run.id()))
+                                                .filter(now -> now.state() == Run.State.COMMITTED)
+                                                .isEmpty()),
                         ("The adopted keys cannot be compared with those of run '%s', which is committed and not visible."
                                         + " Repeat this command once it is published or void.")
                                 .formatted(run.key()));

@@ -74,14 +74,21 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
 
     /** Then the later one has started after the earlier was visible. */
     private static boolean takeTurns(Run one, Run other) {
-        return !Collections.disjoint(one.profile().use().declared(), other.profile().use().declared())
-                || !Collections.disjoint(one.result().drawn().keySet(), other.result().drawn().keySet());
+        return !Collections.disjoint(
+                        one.profile().use().declared(), other.profile().use().declared())
+                || !Collections.disjoint(
+                        one.result().drawn().keySet(), other.result().drawn().keySet());
     }
 
     private static double endMillisOf(Run run) {
         String figures = run.result().summary();
         return run.admittedAtMillis()
-                + (figures.isEmpty() ? 0 : 1000 * Json.TEXT.readValue(figures, RunStatus.Figures.class).seconds());
+                + (figures.isEmpty()
+                        ? 0
+                        : 1000
+                                * Json.TEXT
+                                        .readValue(figures, RunStatus.Figures.class)
+                                        .seconds());
     }
 
     /** As far as can be told, since a reader that was sent back to the queue has started again later. */
@@ -92,17 +99,24 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
     }
 
     boolean knowsItsClock() {
-        return account.filter(kept -> Version.parse(kept.release()).compareTo(KEEPS_ITS_CLOCK) >= 0).isPresent();
+        return account.filter(kept -> Version.parse(kept.release()).compareTo(KEEPS_ITS_CLOCK) >= 0)
+                .isPresent();
     }
 
     /** Empty unless one of the tables reads what was published while the run was open. */
     Optional<String> doubtAbout(Pipeline pipeline, Collection<String> tables) {
         return meanwhile.stream()
                 .filter(other -> tables.stream()
-                        .anyMatch(readersOf(pipeline, glob -> then.wouldChange(other, List.of(new PublishedPath(glob))))::contains))
+                        .anyMatch(
+                                readersOf(pipeline, glob -> then.wouldChange(other, List.of(new PublishedPath(glob))))
+                                        ::contains))
                 .findFirst()
-                .map(other -> "Run '%s' was published while '%s' was open, and is taken as %s by it, of which there is no record."
-                        .formatted(other.key(), run.key(), then.find(other.key()).isPresent() ? "read" : "not read"));
+                .map(other ->
+                        "Run '%s' was published while '%s' was open, and is taken as %s by it, of which there is no record."
+                                .formatted(
+                                        other.key(),
+                                        run.key(),
+                                        then.find(other.key()).isPresent() ? "read" : "not read"));
     }
 
     static boolean isThere(Run run, ClaimBuilder builder) {
@@ -136,7 +150,9 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
                     .operators()
                     .anyMatch(rel -> (rel instanceof Rel.Read read && readers.contains(read.step()))
                             || (rel instanceof Rel.Scan scan
-                                    && Planning.publishedPaths(List.of(pipeline.sources().get(scan.source()))).stream()
+                                    && Planning.publishedPaths(
+                                                    List.of(pipeline.sources().get(scan.source())))
+                                            .stream()
                                             .anyMatch(wanted)))) {
                 readers.add(step.name());
             }

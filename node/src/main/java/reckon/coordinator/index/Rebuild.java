@@ -75,7 +75,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
 
     /** An equal count of keys settles no such doubt, since one row can take the place of another. */
     private Optional<String> doubtAboutWhatItRead(Run run, Pipeline pipeline, List<String> indexes, PastView past) {
-        Map<String, String> tables = new TreeMap<>(Declarations.of(request.file(), request.sql()).indexedTables());
+        Map<String, String> tables =
+                new TreeMap<>(Declarations.of(request.file(), request.sql()).indexedTables());
         tables.keySet().retainAll(indexes);
         List<Integer> readers = ClaimedKeys.linesOfReaders(request.sql());
         KeyOrigins origins = new KeyOrigins(pipeline.steps());
@@ -135,7 +136,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 preamble.append(AdoptionSql.comparison(run.key(), table, columns, compared.size()));
                 compared.add(table);
                 comparesKeys |= table.equalsIgnoreCase(indexed)
-                        && Lists.map(columns, column -> column.name().toLowerCase(Locale.ROOT)).containsAll(target.names());
+                        && Lists.map(columns, column -> column.name().toLowerCase(Locale.ROOT))
+                                .containsAll(target.names());
             }
         }
         if (compared.isEmpty()
@@ -153,13 +155,14 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
 
     private String asItRan(Run run, int microsLater) {
         Instant now = Instant.ofEpochMilli(run.admittedAtMillis()).plus(microsLater, ChronoUnit.MICROS);
-        return AdoptionSql.asItRan(request.file(), request.sql(), now, run.result().drawn());
+        return AdoptionSql.asItRan(
+                request.file(), request.sql(), now, run.result().drawn());
     }
 
     private void requireSameKeysWithinItsMillisecond(
             Run run, ClaimBuilder.Target target, AdoptionSql.Keys keys, ClaimBuilder.Scene scene) {
-        List<AdoptionSql.Keys> tries =
-                Lists.map(TRIED_MICROSECONDS, micros -> new AdoptionSql.Keys(run.key(), asItRan(run, micros), keys.query()));
+        List<AdoptionSql.Keys> tries = Lists.map(
+                TRIED_MICROSECONDS, micros -> new AdoptionSql.Keys(run.key(), asItRan(run, micros), keys.query()));
         require(
                 builder.areTheSame(target, tries, request, scene),
                 ("The keys of run '%s' depend on the microseconds of now(), which releases before 0.14.0 did not keep."

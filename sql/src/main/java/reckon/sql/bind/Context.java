@@ -15,7 +15,11 @@ public record Context(ColumnFactory columns, Constants constants, Clock clock, S
     /** For reading a plan that will not run. */
     public static Context forConstants(Session session) {
         ColumnFactory columns = new ColumnFactory(0);
-        return new Context(columns, new Constants(session), new Clock(Instant.ofEpochMilli(System.currentTimeMillis())), new Steps(columns));
+        return new Context(
+                columns,
+                new Constants(session),
+                new Clock(Instant.ofEpochMilli(System.currentTimeMillis())),
+                new Steps(columns));
     }
 
     /** For expressions that cannot draw numbers. */

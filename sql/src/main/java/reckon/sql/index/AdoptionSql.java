@@ -83,9 +83,9 @@ public final class AdoptionSql {
                     CREATE MACRO %s(series, n) AS CAST(n AS BIGINT) \
                     + coalesce(CAST([%s] AS BIGINT[])[list_position([%s], CAST(series AS VARCHAR))], 0);
                     """.formatted(
-                                    OLD_NUMBER,
-                                    Sql.commas(List.copyOf(drawn.values()), numbers -> Long.toString(numbers.first() - 1)),
-                                    Sql.commas(List.copyOf(drawn.keySet()), Sql::literal))
+                            OLD_NUMBER,
+                            Sql.commas(List.copyOf(drawn.values()), numbers -> Long.toString(numbers.first() - 1)),
+                            Sql.commas(List.copyOf(drawn.keySet()), Sql::literal))
                     + String.join(
                             "",
                             Lists.map(
