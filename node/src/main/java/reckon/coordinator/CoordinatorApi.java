@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.api.Caller;
 import reckon.api.PipelineRequest;
+import reckon.api.QueueFullException;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
@@ -129,7 +130,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         return services.majority().read(view -> view.run(key)).flatMap(leader.views()::detail);
     }
 
-    private static RunStatus submit(Leadership leader, Request request) {
+    private RunStatus submit(Leadership leader, Request request) {
         String ticket = request.query().get("ticket");
         PipelineRequest pipeline = request.bodyAs(PipelineRequest.class);
         Caller caller = request.caller();
@@ -138,6 +139,9 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         }
         try {
             return leader.views().status(leader.admission().admit(pipeline, submissionIdOf(request), caller.name()));
+        } catch (QueueFullException e) {
+            announce(request);
+            throw e;
         } catch (ReckonException e) {
             if (ticket == null && LedgerState.CANCELLED.equals(e.getMessage())) {
                 throw new ReckonException(
@@ -160,7 +164,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 : Sha256.of(scope + ticket + " " + request.body());
     }
 
-    /** Its client is about to hear that it is accepted, so from now on a cancellation at any leader must end it. */
+    /** Its client is about to be told to ask again, so from now on a cancellation at any leader must end it. */
     private void announce(Request request) {
         String id = submissionIdOf(request);
         if (request.query().containsKey("ticket") && !services.majority().read(view -> view.knowsSubmission(id))) {
@@ -262,10 +266,10 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         List<Ticket> waiting = leader.admission().underWay().stream()
                 .filter(ticket -> ticket.submission.key().equals(key))
                 .toList();
+        List<Announcement> announced = majority.read(view -> view.announced(key));
         boolean isAllOwn = waiting.stream().allMatch(ticket -> ticket.submitter.equals(caller.name()))
-                && majority.read(view -> view.announced(key).stream()
-                                .allMatch(submission -> submission.submitter().equals(caller.name()))
-                        && view.run(key).stream()
+                && announced.stream().allMatch(submission -> submission.submitter().equals(caller.name()))
+                && majority.read(view -> view.run(key).stream()
                                 .filter(run -> run.state().isUndecided())
                                 .allMatch(
                                         run -> caller.name().equals(run.terms().submitter())));
@@ -288,7 +292,11 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 .or(() -> waiting.stream()
                         .filter(ticket -> majority.read(view -> view.isCancelled(ticket.id)))
                         .findFirst()
-                        .map(ticket -> RunViews.cancelled(ticket.submission)));
+                        .map(ticket -> RunViews.cancelled(ticket.submission)))
+                .or(() -> announced.stream()
+                        .filter(submission -> majority.read(view -> view.isCancelled(submission.ticket())))
+                        .findFirst()
+                        .map(RunViews::cancelled));
     }
 
     /** A refusal does not carry its run. One that was admitted since is not ended, and so is no answer. */

@@ -1,5 +1,7 @@
 package reckon.coordinator;
 
+import reckon.ledger.Announcement;
+import reckon.api.PipelineRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -220,40 +222,51 @@ record RunViews(
     }
 
     static RunStatus cancelled(Submission submission) {
-        return outsideLedger(submission, "failed", null, LedgerState.CANCELLED);
+        return outsideLedger(submission.key(), submission.time(), submission.request(), null);
+    }
+
+    static RunStatus cancelled(Announcement submission) {
+        return outsideLedger(submission.key(), Instant.ofEpochMilli(submission.submittedAtMillis()), null, null);
     }
 
     static RunStatus beingPlanned(Ticket ticket) {
-        return outsideLedger(ticket.submission, "queued", ticket.waitingFor(), null);
+        Submission submission = ticket.submission;
+        return outsideLedger(submission.key(), submission.time(), submission.request(), ticket.waitingFor());
     }
 
-    /** It has no id. */
+    /**
+     * It has no id.
+     *
+     * @param request null if only its client has it now
+     * @param waitingFor null if it is cancelled
+     */
     private static RunStatus outsideLedger(
-            Submission submission, String state, @Nullable String waitingFor, @Nullable String error) {
+            String key, Instant time, @Nullable PipelineRequest request, @Nullable String waitingFor) {
+        boolean isTrial = request != null && request.dryRun();
         return new RunStatus(
-                submission.key(),
+                key,
                 "",
-                state,
+                waitingFor == null ? "failed" : "queued",
                 0,
                 waitingFor,
-                error,
+                waitingFor == null ? LedgerState.CANCELLED : null,
                 null,
-                submission.time().toString(),
-                submission.request().deadline(),
+                time.toString(),
+                request == null ? null : request.deadline(),
                 null,
                 new TreeMap<>(),
                 0,
                 0,
-                submission.request().replaces(),
+                request == null ? null : request.replaces(),
                 null,
                 false,
                 false,
-                submission.request().priority(),
+                request == null ? "" : request.priority(),
                 0,
-                submission.request().dryRun(),
+                isTrial,
                 null,
                 List.of(),
-                noticeOf(submission.request().dryRun()),
+                noticeOf(isTrial),
                 RunStatus.Figures.NONE);
     }
 

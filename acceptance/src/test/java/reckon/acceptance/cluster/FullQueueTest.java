@@ -6,9 +6,11 @@ import static reckon.acceptance.cluster.Http.ok;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,7 @@ class FullQueueTest {
     private static final String ENDLESS = "CREATE TABLE old AS SELECT next_number('INV', 1) AS no, s"
             + " FROM (SELECT bit_xor(hash(range)) AS s FROM range(10000000000000))";
     private static final String NIGHT = "CREATE TABLE bills AS SELECT next_number('INV', 1) AS no";
+    private static final String REPORT = "CREATE TABLE report AS SELECT 1 AS i";
 
     @TempDir
     Path folder;
@@ -55,7 +58,7 @@ class FullQueueTest {
                     .contains("The deadline", "the queue is full");
 
             var waiting = CompletableFuture.supplyAsync(
-                    () -> cluster.run("report", "CREATE TABLE report AS SELECT 1 AS i", "--priority", "low"),
+                    () -> cluster.run("report", REPORT, "--priority", "low"),
                     Thread::startVirtualThread);
             assertThat(cluster.run("tonight", NIGHT)
                             .expect(0)
@@ -67,6 +70,34 @@ class FullQueueTest {
             ok(client.post("/v1/runs/old-1/cancel", Map.of()));
             waiting.join().expect(0);
             assertThat(cluster.status().path("refusals")).isEmpty();
+
+            ok(backfill.apply("old-256", NIGHT));
+            checkCancellations(cluster, client);
         }
+    }
+
+    /** Of submissions that wait for room, under a new key and under one whose run has failed. */
+    private static void checkCancellations(RunningCluster cluster, Http client) {
+        List<String> keys = List.of("unwanted", "old-1");
+        Function<String, HttpResponse<String>> poll = key -> client.post(
+                "/v1/runs?ticket=" + key,
+                Map.of("key", key, "sql", REPORT, "input", cluster.input().toString(), "priority", "low"));
+        for (String key : keys) {
+            assertThat(poll.apply(key).body()).contains("queue_full");
+            assertThat(cluster.call("cancel", key).expect(0).json().path("state").asString())
+                    .isEqualTo("failed");
+        }
+        assertThat(poll.apply("wanted").body()).contains("queue_full");
+        cluster.call("cancel", "unknown").expect(1);
+        cluster.call("cancel", "old-2").expect(0);
+        cluster.call("cancel", "old-3").expect(0);
+
+        for (String key : keys) {
+            HttpResponse<String> answer = poll.apply(key);
+            assertThat(answer.statusCode()).as(answer.body()).isEqualTo(422);
+            assertThat(answer.body()).contains("Cancelled");
+        }
+        ok(poll.apply("wanted"));
+        cluster.run("unwanted", REPORT, "--priority", "low").expect(0);
     }
 }
