@@ -1,5 +1,6 @@
 package reckon.s3;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -78,12 +79,16 @@ public final class LocalS3 {
 
     /** The command that runs another with this server as its store. */
     public List<String> wrapper() {
-        return List.of(
-                "env",
-                "AWS_ENDPOINT_URL_S3=" + endpoint,
-                "AWS_ACCESS_KEY_ID=" + USER,
-                "AWS_SECRET_ACCESS_KEY=" + PASSWORD,
-                "AWS_SESSION_TOKEN=");
+        return Stream.concat(Stream.of("env"), environment(endpoint).entrySet().stream().map(Object::toString))
+                .toList();
+    }
+
+    public Map<String, String> environment(URI gateway) {
+        return Map.of(
+                "AWS_ENDPOINT_URL_S3", gateway.toString(),
+                "AWS_ACCESS_KEY_ID", USER,
+                "AWS_SECRET_ACCESS_KEY", PASSWORD,
+                "AWS_SESSION_TOKEN", "");
     }
 
     public S3Store store() {

@@ -37,6 +37,10 @@ public final class RunningCluster implements AutoCloseable {
                 Map.of("RECKON_JAVA_OPTIONS", "-Dreckon.electionTimeoutMillis=2000"), folder, startOptions);
     }
 
+    static RunningCluster withEnvironment(Map<String, String> environment, Path folder, Object... startOptions) {
+        return new RunningCluster(environment, folder, startOptions);
+    }
+
     public Path dir() {
         return folder.resolve("cluster");
     }
