@@ -105,20 +105,7 @@ class CostlyFaultsTest {
 
     @Test
     void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlotsAndTheLeaderChanges() {
-        var plan = new PlanBuilder();
-        plan.stage(1, 0.5);
-        var other = new PlanBuilder();
-        other.stage(1, 500);
-        Scenario night = new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1)
-                .at(2_000, s -> s.simulation.submit(other.build(), false))
-                .at(3_000, s -> s.faults.kill(s.leader(), 1));
-        List<String> runs = new ArrayList<>();
-        night.simulation.taskFailure = job -> {
-            runs.add(job.run());
-            return job.run().equals(runs.getFirst())
-                    ? new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown")
-                    : null;
-        };
+        Scenario night = StandstillTest.deadStoreBesideALongTask().at(3_000, s -> s.faults.kill(s.leader(), 1));
         night.simulation.submit(night.plan, true);
 
         boolean hasEnded = night.simulation.finish(4_500);

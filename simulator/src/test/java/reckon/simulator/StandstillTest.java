@@ -63,8 +63,8 @@ class StandstillTest {
         assertThat(night.runFor(4_000).run.failures).singleElement().asString().contains("gave up after an hour");
     }
 
-    @Test
-    void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlots() {
+    /** The store throttles every task of the first run. From second 2,000 on, another fills the only slot for 500. */
+    static Scenario deadStoreBesideALongTask() {
         var plan = new PlanBuilder();
         plan.stage(1, 0.5);
         var other = new PlanBuilder();
@@ -78,6 +78,12 @@ class StandstillTest {
                     ? new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown")
                     : null;
         };
+        return night;
+    }
+
+    @Test
+    void aRunOnADeadStoreGivesUpThoughAnotherFillsAllSlots() {
+        Scenario night = deadStoreBesideALongTask();
         var doomed = night.simulation.submit(night.plan, true);
 
         assertThat(night.simulation.finish(4_500)).isTrue();
