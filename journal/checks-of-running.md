@@ -36,3 +36,16 @@ They ended after only three kills or pauses, one of them of the leader.
 Sixteen cubes of ten columns are planned by `explain` in 2.2 GB and five minutes. No limit covers planning.
 
 The leads above were not repeated. By the code, `dismissDrained` waits for pending runs. A full warehouse that is called full disks, and a drained worker's scratch, were not tried.
+
+## For 0.15.0
+
+The remaining leads were tried on real processes of 0.14.0, with only the fix of the first.
+
+| Lead | Result |
+|---|---|
+| `cancel` misses a submission that waits for room | It did, and [is fixed](bug-cancel-misses-a-submission-that-waits-for-room.md). |
+| With a warehouse on S3, a wrong address of the input holds a submission | It does not. A wrong prefix, file or bucket, and a catalog that takes no connection, are each refused in about a second. Input and warehouse share the node's endpoint, so a submission cannot name another store. |
+| A ledger behind its warehouse answers 422 | Submitting, asking for a run or its output, cancelling, retiring and starting a series all get 503. |
+| A full warehouse is called full workers' disks | The error says that it is either, and names the warehouse's file that could not be written. |
+| A drained worker leaves scratch behind | One that held 2.8 MB of blocks exited with 0, and left only its empty lock file. |
+| `dismissDrained` ignores pending runs, and an heir ignores zones | Both were fixed earlier, with tests in the simulator (`DrainTest`, `ZonesTest`). Neither was tried on real processes. |

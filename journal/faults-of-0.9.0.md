@@ -58,6 +58,6 @@ The ids are that list's: W is a wrong answer or second bill, L a loss, H a crash
 | P6 | Open, not attempted: such a repeat is refused and sent to `output`. [bug-roll-up-of-retired-nights-cannot-be-repeated](bug-roll-up-of-retired-nights-cannot-be-repeated.md) |
 | P7 | Fixed: OwnedFolderTest |
 | S1 | Open: AccessLimitsTest. `LocalCluster` still gives its nodes all roots. Narrower ones would refuse the commands that the manual shows, and an option for them is a feature |
-| S4 | Open, by reading: `deploy/night.sh` still speaks plain HTTP to its MinIO. It runs only the benchmark, on generated data. Listed without a test |
+| S4 | Open: `deploy/night.sh` still speaks plain HTTP to its MinIO. It runs only the benchmark, on generated data. `BenchmarkScriptTest` shows it |
 | S5 | Open, not tried: it needs another system than Linux; [bug-link-swapped-after-its-check](bug-link-swapped-after-its-check.md). SwappedLinkTest shows it |
 | S2, S3 | Open: `AccessLimitsTest` |

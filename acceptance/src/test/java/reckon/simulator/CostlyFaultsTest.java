@@ -2,7 +2,6 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.ledger.Command;
 import reckon.plan.Edge.Mode;
-import reckon.plan.ReckonException;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Purpose;
 import reckon.protocol.Topology;

@@ -268,11 +268,11 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 .toList();
         List<Announcement> announced = majority.read(view -> view.announced(key));
         boolean isAllOwn = waiting.stream().allMatch(ticket -> ticket.submitter.equals(caller.name()))
-                && announced.stream().allMatch(submission -> submission.submitter().equals(caller.name()))
+                && announced.stream()
+                        .allMatch(submission -> submission.submitter().equals(caller.name()))
                 && majority.read(view -> view.run(key).stream()
-                                .filter(run -> run.state().isUndecided())
-                                .allMatch(
-                                        run -> caller.name().equals(run.terms().submitter())));
+                        .filter(run -> run.state().isUndecided())
+                        .allMatch(run -> caller.name().equals(run.terms().submitter())));
         if (!isAllOwn) {
             caller.require(TokenRole.OPERATOR, "To cancel another's run");
         }

@@ -1,7 +1,5 @@
 package reckon.coordinator;
 
-import reckon.ledger.Announcement;
-import reckon.api.PipelineRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reckon.api.NotLeaderException;
+import reckon.api.PipelineRequest;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.Admission;
@@ -19,6 +18,7 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.ledger.Announcement;
 import reckon.ledger.Command;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerState;

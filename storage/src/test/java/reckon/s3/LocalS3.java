@@ -1,6 +1,5 @@
 package reckon.s3;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import reckon.testing.Tool;
 
@@ -79,16 +79,22 @@ public final class LocalS3 {
 
     /** The command that runs another with this server as its store. */
     public List<String> wrapper() {
-        return Stream.concat(Stream.of("env"), environment(endpoint).entrySet().stream().map(Object::toString))
+        return Stream.concat(
+                        Stream.of("env"),
+                        environment(endpoint).entrySet().stream().map(Object::toString))
                 .toList();
     }
 
     public Map<String, String> environment(URI gateway) {
         return Map.of(
-                "AWS_ENDPOINT_URL_S3", gateway.toString(),
-                "AWS_ACCESS_KEY_ID", USER,
-                "AWS_SECRET_ACCESS_KEY", PASSWORD,
-                "AWS_SESSION_TOKEN", "");
+                "AWS_ENDPOINT_URL_S3",
+                gateway.toString(),
+                "AWS_ACCESS_KEY_ID",
+                USER,
+                "AWS_SECRET_ACCESS_KEY",
+                PASSWORD,
+                "AWS_SESSION_TOKEN",
+                "");
     }
 
     public S3Store store() {

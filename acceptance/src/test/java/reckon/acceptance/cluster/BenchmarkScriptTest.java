@@ -2,24 +2,24 @@ package reckon.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.function.IntSupplier;
-import reckon.acceptance.faults.Wait;
-import reckon.acceptance.known.ExpectedToFail;
-import reckon.testing.Tool;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.faults.Wait;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Installation;
+import reckon.testing.Tool;
 
 /** The secrets of deploy/night.sh. */
 @Execution(ExecutionMode.CONCURRENT)

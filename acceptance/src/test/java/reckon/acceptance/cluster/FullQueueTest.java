@@ -58,8 +58,7 @@ class FullQueueTest {
                     .contains("The deadline", "the queue is full");
 
             var waiting = CompletableFuture.supplyAsync(
-                    () -> cluster.run("report", REPORT, "--priority", "low"),
-                    Thread::startVirtualThread);
+                    () -> cluster.run("report", REPORT, "--priority", "low"), Thread::startVirtualThread);
             assertThat(cluster.run("tonight", NIGHT)
                             .expect(0)
                             .json()
@@ -84,7 +83,11 @@ class FullQueueTest {
                 Map.of("key", key, "sql", REPORT, "input", cluster.input().toString(), "priority", "low"));
         for (String key : keys) {
             assertThat(poll.apply(key).body()).contains("queue_full");
-            assertThat(cluster.call("cancel", key).expect(0).json().path("state").asString())
+            assertThat(cluster.call("cancel", key)
+                            .expect(0)
+                            .json()
+                            .path("state")
+                            .asString())
                     .isEqualTo("failed");
         }
         assertThat(poll.apply("wanted").body()).contains("queue_full");

@@ -2,28 +2,28 @@ package reckon.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.faults.Wait;
+import reckon.local.LocalCluster;
+import reckon.local.NodeProcess;
 import reckon.s3.FaultyProxy;
 import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.local.LocalCluster;
-import reckon.local.NodeProcess;
 import tools.jackson.databind.JsonNode;
 
 /** Real processes run a pipeline whose filter the sample misjudges. {@code -Dreckon.seeds=N} kills at N times as many moments. */
@@ -74,8 +74,7 @@ class RevisedRunsTest {
     void aRevisionSurvivesKills() throws Exception {
         LocalS3 s3 = LocalS3.shared();
         S3Address bucket = s3.newBucket();
-        try (var gate = new FaultyProxy(
-                        "127.0.0.1", s3.endpoint(), (_, line) -> afterHolding(line));
+        try (var gate = new FaultyProxy("127.0.0.1", s3.endpoint(), (_, line) -> afterHolding(line));
                 var cluster = RunningCluster.withEnvironment(s3.environment(gate.endpoint()), folder, SIZE)) {
             writeInput(cluster);
             upload(cluster.input(), s3.store(), bucket);
@@ -87,7 +86,8 @@ class RevisedRunsTest {
             for (int delayMillis = 0; delayMillis < 7 * Integer.getInteger("reckon.seeds", 1); delayMillis += 7) {
                 for (String moment : List.of(BEFORE, DURING, AFTER)) {
                     for (boolean killsLeader : List.of(true, false)) {
-                        JsonNode killed = runAndKill(cluster, bucket, "killed" + run++, moment, delayMillis, killsLeader);
+                        JsonNode killed =
+                                runAndKill(cluster, bucket, "killed" + run++, moment, delayMillis, killsLeader);
                         assertThat(digestOf(killed)).as(moment).isEqualTo(digestOf(fixed));
                     }
                 }
@@ -101,21 +101,23 @@ class RevisedRunsTest {
     }
 
     private static void writeInput(RunningCluster cluster) throws IOException {
-            for (int file = 0; file < 30; file++) {
-                cluster.writeInput(
-                        "events/" + file + ".parquet", """
+        for (int file = 0; file < 30; file++) {
+            cluster.writeInput("events/" + file + ".parquet", """
                         SELECT i AS id, i * 7919 %% 1000003 AS ref, i %% 1000 AS shop,
                                CASE WHEN i %% 100000 < 3000 THEN 'early' ELSE 'late' END AS label
                         FROM range(%d, %d) t(i)""".formatted(file * ROWS / 30, (file + 1) * ROWS / 30));
-            }
-            cluster.writeInput("shops.parquet", "SELECT i AS shop, i % 7 AS region FROM range(1000) t(i)");
+        }
+        cluster.writeInput("shops.parquet", "SELECT i AS shop, i % 7 AS region FROM range(1000) t(i)");
     }
 
     private static void upload(Path input, S3Store store, S3Address bucket) throws IOException {
         try (Stream<Path> files = Files.walk(input)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 String name = input.relativize(file).toString();
-                store.call("write " + name, client -> client.putObject(it -> it.bucket(bucket.bucket()).key(name), file));
+                store.call(
+                        "write " + name,
+                        client -> client.putObject(
+                                it -> it.bucket(bucket.bucket()).key(name), file));
             }
         }
     }

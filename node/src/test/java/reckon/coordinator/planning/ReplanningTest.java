@@ -40,7 +40,8 @@ class ReplanningTest {
             majority.require(unplanned("night"));
             nineTries.run();
 
-            majority.require(new Command.Admit("urgent", "urgent", true, System.currentTimeMillis(), 0, new byte[1]).on(Terms.of(Priority.HIGH)));
+            majority.require(new Command.Admit("urgent", "urgent", true, System.currentTimeMillis(), 0, new byte[1])
+                    .on(Terms.of(Priority.HIGH)));
             assertThat(due.get()).isEmpty();
             majority.require(new Command.Cancel("urgent", List.of(), null));
 
