@@ -79,7 +79,7 @@ final class CsvAdmission {
     private static Optional<TextReason> reasonOf(List<Layout.Field> votes) {
         boolean typed = votes.stream().anyMatch(vote -> !vote.type().equals(Type.VARCHAR));
         List<Content> ranks =
-                List.of(Content.CODES, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
+                List.of(Content.CODES, Content.FLAGS, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
         return votes.stream()
                 .map(Layout.Field::whyText)
                 .filter(Objects::nonNull)

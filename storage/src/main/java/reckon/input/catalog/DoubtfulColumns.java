@@ -54,13 +54,14 @@ final class DoubtfulColumns {
     void noteColumns(SourceSpec spec, CsvAdmission admission) {
         Map<String, TextOrders.Reason> misleading = Objects.requireNonNull(numbersAsText.get(spec));
         admission.reasonsForText().forEach((column, reason) -> {
-            boolean respelt = reason.content() == TextReason.Content.OTHER_SPELLING;
-            if (respelt || reason.content() == TextReason.Content.VALUES) {
-                misleading.put(
-                        column,
-                        new TextOrders.Reason(
-                                reason.sentence(column) + CsvHints.ADVICE,
-                                respelt ? TextOrders.Doubt.OTHER_SPELLING : TextOrders.Doubt.NUMBERS));
+            TextOrders.Doubt doubt = switch (reason.content()) {
+                case OTHER_SPELLING -> TextOrders.Doubt.OTHER_SPELLING;
+                case VALUES -> TextOrders.Doubt.NUMBERS;
+                case FLAGS -> TextOrders.Doubt.FLAGS;
+                case NOTHING, CODES, WORDS -> null;
+            };
+            if (doubt != null) {
+                misleading.put(column, new TextOrders.Reason(reason.sentence(column) + CsvHints.ADVICE, doubt));
             }
         });
         admission

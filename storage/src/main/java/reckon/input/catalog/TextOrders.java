@@ -43,11 +43,17 @@ final class TextOrders {
         NUMBERS,
         /** The same, and they are not written as SQL writes their values. */
         OTHER_SPELLING,
+        /** It is text, and holds t and f, which sort as truth values do. */
+        FLAGS,
         /** It is a number, and may hold codes such as 1.1 and 1.10. */
         CODES
     }
 
-    record Reason(String sentence, Doubt doubt) {}
+    record Reason(String sentence, Doubt doubt) {
+        boolean sortsWrongly() {
+            return doubt == Doubt.NUMBERS || doubt == Doubt.OTHER_SPELLING;
+        }
+    }
 
     private final Map<String, Map<Column, Reason>> byStep = new HashMap<>();
     private final BiFunction<Integer, String, Optional<Reason>> reasons;
@@ -95,7 +101,7 @@ final class TextOrders {
                     heldBy(opaque).map(held::get).forEach(inWholeStatements::add);
                 }
                 refuse(
-                        ordered(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt != Doubt.CODES),
+                        ordered(rel).flatMap(this::reasonsOf).filter(Reason::sortsWrongly),
                         step,
                         "order numbers or dates as text, where 9 is more than 10");
                 refuse(
@@ -107,11 +113,22 @@ final class TextOrders {
                         step,
                         "compare a value with texts that spell it in another way");
                 refuse(
+                        comparedWith(rel, "true|false").filter(reason -> reason.doubt == Doubt.FLAGS && comparedWith(rel, "t|f").noneMatch(reason::equals)),
+                        step,
+                        "compare a value with texts that spell it in another way");
+                refuse(
                         matched(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt == Doubt.CODES),
                         step,
                         "take two codes for one number");
             }
         }
+    }
+
+    private Stream<Reason> comparedWith(Rel rel, String words) {
+        return formulas(rel)
+                .filter(test -> (test instanceof Expr.Compare || test instanceof Expr.In) && hasText(test, text -> text.matches("(?i)" + words)))
+                .flatMap(test -> test.operands().stream())
+                .flatMap(this::reasonsOf);
     }
 
     /** After a walk, whether that column's values may meet others than its own. */
@@ -240,7 +257,7 @@ final class TextOrders {
             return heldBy(opaque)
                             .map(Column::ref)
                             .flatMap(this::reasonsOf)
-                            .allMatch(reason -> reason.doubt == Doubt.CODES)
+                            .noneMatch(Reason::sortsWrongly)
                     ? Stream.empty()
                     : OrderedTexts.in(opaque).stream().map(Column::ref);
         }

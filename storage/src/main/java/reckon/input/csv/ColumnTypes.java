@@ -139,6 +139,9 @@ public final class ColumnTypes {
     }
 
     private static Content contentOf(List<String> texts, TypeDetection detection, char point) {
+        if (texts.stream().allMatch(text -> text.equalsIgnoreCase("t") || text.equalsIgnoreCase("f"))) {
+            return Content.FLAGS;
+        }
         int words = 0;
         int amounts = 0;
         int values = 0;

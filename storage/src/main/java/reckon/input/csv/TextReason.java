@@ -22,7 +22,9 @@ public record TextReason(Content content, String fact) {
         VALUES,
         NOTHING,
         CODES,
-        WORDS
+        WORDS,
+        /** Only {@code t} and {@code f}, as PostgreSQL writes truth values. */
+        FLAGS
     }
 
     public String sentence(String column) {
