@@ -74,6 +74,26 @@ class LookAlikesTest {
     }
 
     @Test
+    void aDayWithoutAFolderNeedsNoOldFile() throws IOException {
+        cluster.writeInput("rest/day=1/a.parquet", "SELECT 1 AS id");
+        cluster.writeInput("rest/day=2/a.parquet", "SELECT 2 AS id, 5 AS fee");
+        String sql = "CREATE TABLE t AS SELECT fee FROM read_parquet('rest/*/*.parquet'%s) WHERE day = 3";
+        assertThat(rows("rest-union", sql.formatted(", union_by_name = true"))).isEmpty();
+        int exitCode = cluster.run("rest", sql.formatted("")).exitCode();
+        ExpectedToFail.because("all folders are read if none passes", () -> assertThat(exitCode).isZero());
+    }
+
+    @Test
+    void aDayFromATableOfParametersRulesOutFolders() throws IOException {
+        cluster.writeInput("asked/day=1/a.parquet", "SELECT 1 AS id");
+        String sql = "CREATE TABLE t AS WITH p AS (SELECT 1 AS tonight) SELECT id FROM 'asked/*/*.parquet', p WHERE day = tonight";
+        assertThat(rows("asked", sql)).containsExactly("1");
+        cluster.writeInput("asked/day=2/a.parquet", "SELECT 2 AS id");
+        int exitCode = cluster.run("asked", sql).exitCode();
+        ExpectedToFail.because("only constants rule out folders, so the next day is other input", () -> assertThat(exitCode).isZero());
+    }
+
+    @Test
     void accountsThatDifferByAZeroAreNoCopies() throws IOException {
         cluster.writeInput("fees/account=A1/fees.csv", "SELECT 5 AS fee");
         cluster.writeInput("fees/account=A01/fees.csv", "SELECT 5 AS fee");

@@ -45,7 +45,7 @@ final class FolderBindings {
     /** What the rows of one of them must pass to affect a result. */
     Optional<Expr> filterOf(SourceSpec spec, List<Source> sources) {
         return tried(sources)
-                .map(pipeline -> filters.computeIfAbsent(keyOf(sources), _ -> new ScanFilters(pipeline))
+                .map(pipeline -> filters.computeIfAbsent(keyOf(sources), _ -> ScanFilters.whateverTheSizes(pipeline))
                         .of(Lists.map(pipeline.sources(), Source::spec).indexOf(spec)));
     }
 

@@ -64,6 +64,23 @@ class FolderPruningTest {
         assertThat(namesIn(pinned(query))).isEqualTo(files);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 1000})
+    void noFilesSizeDecidesWhichFoldersAreRead(int rows) throws IOException, SQLException {
+        String twice = """
+                CREATE VIEW v AS FROM read_parquet('e/n/*/*.parquet');
+                CREATE TABLE t AS FROM v WHERE p = 2; SELECT * FROM v WHERE %s AND id < 0""";
+        for (String day : List.of("1", "2", "3")) {
+            write("n/p=" + day, day, "range AS id FROM range(" + rows + ")");
+        }
+        assertThat(namesIn(pinnedBy(twice.formatted("p = 2")))).isEqualTo("2");
+        assertThat(namesIn(pinnedBy(twice.formatted("p = 1")))).isEqualTo("1 2");
+        assertThat(namesIn(pinnedBy(twice.formatted("true")))).isEqualTo("1 2 3");
+        assertThat(namesIn(pinned("FROM range(5) days(p) LEFT JOIN 'e/n/*/*.parquet' USING (p) WHERE p = 2"))).isEqualTo("2");
+        earlier = List.of("e/n/p=1/1.parquet", "e/n/p=2/2.parquet");
+        assertThat(namesIn(pinnedBy(twice.formatted("p = 2")))).isEqualTo("1 2");
+    }
+
     @Test
     void aFolderThatIsLeftOutIsNotOpened() throws IOException {
         Files.writeString(input.resolve("e/day=2027-01-01/zone=a/1a.parquet"), "damaged");
@@ -342,7 +359,10 @@ class FolderPruningTest {
     }
 
     private Source pinned(String query) {
-        String sql = "CREATE TABLE t AS " + query.replace("$e", "read_parquet('e/day=*/*/*.parquet')");
+        return pinnedBy("CREATE TABLE t AS " + query.replace("$e", "read_parquet('e/day=*/*/*.parquet')"));
+    }
+
+    private Source pinnedBy(String sql) {
         BindSettings settings = new BindSettings(Map.of("day", "2027-01-02"), Instant.now(), "UTC");
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, input.toString(), "")) {

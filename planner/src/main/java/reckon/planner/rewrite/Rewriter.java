@@ -53,19 +53,19 @@ public final class Rewriter {
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, statistics, options));
         rewriter.fixMeaning();
         rewriter.spreadLargeGroups();
-        rewriter.moveFilters();
+        rewriter.moveFilters(false);
         rewriter.reduceCost();
         rewriter.finish();
         return new Rewritten(rewriter.pipeline, rewriter.context.notes());
     }
 
     /** Only so far that each filter is as near to its scan as it can be. */
-    public static Pipeline withFiltersMoved(Pipeline pipeline) {
+    public static Pipeline withFiltersMoved(Pipeline pipeline, boolean atAnyCost) {
         PlanOptions options =
                 PlanOptions.defaults(new PlanOptions.Cluster(1, 1, 1, 1L << 30)).allowingGaps();
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, Statistics.NONE, options));
         rewriter.fixMeaning();
-        rewriter.moveFilters();
+        rewriter.moveFilters(atAnyCost);
         return rewriter.pipeline;
     }
 
@@ -90,10 +90,10 @@ public final class Rewriter {
     }
 
     /** The first sweep comes before views are merged, so that its notes name the analyst's own statements. */
-    private void moveFilters() {
+    private void moveFilters(boolean atAnyCost) {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
         for (int sweep = 0; sweep < FILTER_SWEEPS; sweep++) {
-            run(MoveFilters::apply);
+            run((steps, _) -> MoveFilters.apply(steps, context, atAnyCost));
             run(Rule.INLINE_VIEWS, InlineViews::apply);
             if (sweep == 0) {
                 run(Rule.ROLL_UP_GROUPS, RollUpGroups::apply);

@@ -12,8 +12,12 @@ import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Guards;
 import reckon.planner.rewrite.Rels;
 
-/** Applies the filters that can go no further, leaving out those that would drop nothing or too little. */
-record FilterLanding(KnownPredicates known, Estimator estimator, Guards guards) {
+/**
+ * Applies the filters that can go no further, leaving out those that would drop nothing or too little.
+ *
+ * @param atAnyCost whether no estimate leaves one out
+ */
+record FilterLanding(KnownPredicates known, Estimator estimator, Guards guards, boolean atAnyCost) {
     /** An optional filter that keeps more than this share costs more to evaluate than it saves. */
     private static final double MAX_KEPT_SHARE = 0.8;
 
@@ -42,7 +46,7 @@ record FilterLanding(KnownPredicates known, Estimator estimator, Guards guards) 
     /** No estimate decides whether a filter goes ahead of a guard. */
     boolean pays(Rel rel, Expr predicate) {
         return !known.holds(rel, predicate)
-                && (guards.anyIn(rel)
+                && (atAnyCost || guards.anyIn(rel)
                         || estimator.isSlight(rel)
                         || estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel));
     }

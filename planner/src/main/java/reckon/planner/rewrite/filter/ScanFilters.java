@@ -16,7 +16,16 @@ public final class ScanFilters {
     private final Pipeline pipeline;
 
     public ScanFilters(Pipeline bound) {
-        pipeline = PlanningThread.call(() -> Rewriter.withFiltersMoved(bound));
+        this(bound, false);
+    }
+
+    private ScanFilters(Pipeline bound, boolean atAnyCost) {
+        pipeline = PlanningThread.call(() -> Rewriter.withFiltersMoved(bound, atAnyCost));
+    }
+
+    /** Also those that a plan leaves out since they seem to save little, so that no source's size decides. */
+    public static ScanFilters whateverTheSizes(Pipeline bound) {
+        return new ScanFilters(bound, true);
     }
 
     /** Passes every row that some scan of the source lets through. */
