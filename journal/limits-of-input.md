@@ -25,6 +25,7 @@ For bars the evidence is weaker, but nothing in the file settles it either. The 
 | `touch` on a large file fails its run | All input is read before any is planned. |
 | A CSV writer whose clock is over five minutes behind is not watched | Its file looks like yesterday's. So every first run on unlisted CSV of any age would wait 3 s or 12 s, and would still miss a writer that stalls. |
 | Damage in the warehouse that no check has met fails a scan, where 0.9.0 refused admission | Admission would read what the scans read again. With a deleted and a flipped table and claim, both releases exit with 1, name the file, publish nothing, and take the key again after the restore. |
+| A later folder retypes a key, and so refuses a repeat | The run's record would have to keep the keys' types. Its own files do not tell them, and a repeat that took theirs could pass over a late file that the first run would have read. |
 | A nested decimal of over 38 digits fails | Reckon needs its own reader of nested columns. |
 
 ## Leads

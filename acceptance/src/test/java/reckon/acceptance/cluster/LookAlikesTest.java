@@ -80,17 +80,22 @@ class LookAlikesTest {
         String sql = "CREATE TABLE t AS SELECT fee FROM read_parquet('rest/*/*.parquet'%s) WHERE day = 3";
         assertThat(rows("rest-union", sql.formatted(", union_by_name = true"))).isEmpty();
         int exitCode = cluster.run("rest", sql.formatted("")).exitCode();
-        ExpectedToFail.because("all folders are read if none passes", () -> assertThat(exitCode).isZero());
+        ExpectedToFail.because(
+                "all folders are read if none passes",
+                () -> assertThat(exitCode).isZero());
     }
 
     @Test
     void aDayFromATableOfParametersRulesOutFolders() throws IOException {
         cluster.writeInput("asked/day=1/a.parquet", "SELECT 1 AS id");
-        String sql = "CREATE TABLE t AS WITH p AS (SELECT 1 AS tonight) SELECT id FROM 'asked/*/*.parquet', p WHERE day = tonight";
+        String sql =
+                "CREATE TABLE t AS WITH p AS (SELECT 1 AS tonight) SELECT id FROM 'asked/*/*.parquet', p WHERE day = tonight";
         assertThat(rows("asked", sql)).containsExactly("1");
         cluster.writeInput("asked/day=2/a.parquet", "SELECT 2 AS id");
         int exitCode = cluster.run("asked", sql).exitCode();
-        ExpectedToFail.because("only constants rule out folders, so the next day is other input", () -> assertThat(exitCode).isZero());
+        ExpectedToFail.because(
+                "only constants rule out folders, so the next day is other input",
+                () -> assertThat(exitCode).isZero());
     }
 
     @Test

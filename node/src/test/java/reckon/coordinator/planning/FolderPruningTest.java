@@ -76,7 +76,8 @@ class FolderPruningTest {
         assertThat(namesIn(pinnedBy(twice.formatted("p = 2")))).isEqualTo("2");
         assertThat(namesIn(pinnedBy(twice.formatted("p = 1")))).isEqualTo("1 2");
         assertThat(namesIn(pinnedBy(twice.formatted("true")))).isEqualTo("1 2 3");
-        assertThat(namesIn(pinned("FROM range(5) days(p) LEFT JOIN 'e/n/*/*.parquet' USING (p) WHERE p = 2"))).isEqualTo("2");
+        assertThat(namesIn(pinned("FROM range(5) days(p) LEFT JOIN 'e/n/*/*.parquet' USING (p) WHERE p = 2")))
+                .isEqualTo("2");
         earlier = List.of("e/n/p=1/1.parquet", "e/n/p=2/2.parquet");
         assertThat(namesIn(pinnedBy(twice.formatted("p = 2")))).isEqualTo("1 2");
     }

@@ -78,8 +78,8 @@ final class CsvAdmission {
     /** Codes in one file show what the column is. Words alone are strays if another file has only numbers. */
     private static Optional<TextReason> reasonOf(List<Layout.Field> votes) {
         boolean typed = votes.stream().anyMatch(vote -> !vote.type().equals(Type.VARCHAR));
-        List<Content> ranks =
-                List.of(Content.CODES, Content.FLAGS, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
+        List<Content> ranks = List.of(
+                Content.CODES, Content.FLAGS, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
         return votes.stream()
                 .map(Layout.Field::whyText)
                 .filter(Objects::nonNull)

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import reckon.input.csv.CsvSource;
-import reckon.input.csv.TextReason;
 import reckon.input.pin.Pins;
 import reckon.input.site.Layout;
 import reckon.plan.Pipeline;

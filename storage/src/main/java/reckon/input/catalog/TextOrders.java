@@ -113,7 +113,9 @@ final class TextOrders {
                         step,
                         "compare a value with texts that spell it in another way");
                 refuse(
-                        comparedWith(rel, "true|false").filter(reason -> reason.doubt == Doubt.FLAGS && comparedWith(rel, "t|f").noneMatch(reason::equals)),
+                        comparedWith(rel, "true|false")
+                                .filter(reason -> reason.doubt == Doubt.FLAGS
+                                        && comparedWith(rel, "t|f").noneMatch(reason::equals)),
                         step,
                         "compare a value with texts that spell it in another way");
                 refuse(
@@ -126,7 +128,8 @@ final class TextOrders {
 
     private Stream<Reason> comparedWith(Rel rel, String words) {
         return formulas(rel)
-                .filter(test -> (test instanceof Expr.Compare || test instanceof Expr.In) && hasText(test, text -> text.matches("(?i)" + words)))
+                .filter(test -> (test instanceof Expr.Compare || test instanceof Expr.In)
+                        && hasText(test, text -> text.matches("(?i)" + words)))
                 .flatMap(test -> test.operands().stream())
                 .flatMap(this::reasonsOf);
     }
@@ -254,10 +257,7 @@ final class TextOrders {
 
     private Stream<Expr> ordered(Rel rel) {
         if (rel instanceof Rel.Opaque opaque) {
-            return heldBy(opaque)
-                            .map(Column::ref)
-                            .flatMap(this::reasonsOf)
-                            .noneMatch(Reason::sortsWrongly)
+            return heldBy(opaque).map(Column::ref).flatMap(this::reasonsOf).noneMatch(Reason::sortsWrongly)
                     ? Stream.empty()
                     : OrderedTexts.in(opaque).stream().map(Column::ref);
         }

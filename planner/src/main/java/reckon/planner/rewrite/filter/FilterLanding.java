@@ -46,7 +46,8 @@ record FilterLanding(KnownPredicates known, Estimator estimator, Guards guards, 
     /** No estimate decides whether a filter goes ahead of a guard. */
     boolean pays(Rel rel, Expr predicate) {
         return !known.holds(rel, predicate)
-                && (atAnyCost || guards.anyIn(rel)
+                && (atAnyCost
+                        || guards.anyIn(rel)
                         || estimator.isSlight(rel)
                         || estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel));
     }

@@ -42,8 +42,8 @@ public final class MoveFilters {
 
     /** @param atAnyCost as in {@link FilterLanding} */
     public static Pipeline apply(Pipeline pipeline, Context context, boolean atAnyCost) {
-        FilterLanding landing =
-                new FilterLanding(new KnownPredicates(pipeline), context.estimator(pipeline), new Guards(pipeline), atAnyCost);
+        FilterLanding landing = new FilterLanding(
+                new KnownPredicates(pipeline), context.estimator(pipeline), new Guards(pipeline), atAnyCost);
         Map<String, List<Expr>> wantedByReaders = new HashMap<>();
         List<Step> steps = new ArrayList<>();
         for (Step step : pipeline.steps().reversed()) {
