@@ -71,9 +71,10 @@ public final class Binders {
                 allowances.apply(sql));
     }
 
-    /** @param mayRepeat if the process is ended from outside, as by a machine that is short of memory */
+    /** @param mayRepeat if the process is paused, or ended from outside, as by a machine that is short of memory */
     private static Word hold(Conversation conversation, boolean mayRepeat) {
-        BindingProcess process = PROCESSES.take();
+        // What has hit one process may have hit the idle ones too.
+        BindingProcess process = mayRepeat ? PROCESSES.take() : PROCESSES.takeNew();
         AtomicBoolean isOurs = new AtomicBoolean(true);
         Runnable end = () -> {
             if (isOurs.getAndSet(false)) {

@@ -1,5 +1,9 @@
 package reckon.sql.apart;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.Optional;
+import java.time.Duration;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -14,6 +18,9 @@ import reckon.plan.ReckonException;
 final class BindingProcess {
     /** It does not give back what a large pipeline has taken. */
     private static final long MOST_IDLE_BYTES = 512L << 20;
+
+    /** One that computes nothing for so long, while it is waited for, has been paused. */
+    private static final int MOST_STILL_SECONDS = 15;
 
     private static final List<String> FLAGS = Lists.join(
             List.of(
@@ -34,6 +41,9 @@ final class BindingProcess {
     private final DataInputStream in;
     private final DataOutputStream out;
 
+    /** Stands for the read or write that is under way. */
+    private volatile @Nullable Object exchange;
+
     BindingProcess() {
         try {
             // No JVM starts in a folder that has been deleted, as the parent's may be by now.
@@ -45,14 +55,39 @@ final class BindingProcess {
         }
         in = new DataInputStream(process.getInputStream());
         out = new DataOutputStream(process.getOutputStream());
+        Thread.ofPlatform().name("binder-watch").daemon().start(this::killOnceStill);
     }
 
     void say(Word word) throws IOException {
-        ChildJvm.send(word.encode(), out);
+        byte[] bytes = word.encode();
+        exchange = new Object();
+        ChildJvm.send(bytes, out);
+        exchange = null;
     }
 
     Word listen() throws IOException {
-        return Word.decode(ChildJvm.receive(in));
+        exchange = new Object();
+        byte[] bytes = ChildJvm.receive(in);
+        exchange = null;
+        return Word.decode(bytes);
+    }
+
+    /** It counts its looks and reads no clock, since this process may have been paused along with that one. */
+    private void killOnceStill() {
+        record Progress(@Nullable Object exchange, Optional<Duration> computed) {}
+        Progress last = null;
+        int stillSeconds = 0;
+        try {
+            while (stillSeconds < MOST_STILL_SECONDS && !process.waitFor(1, TimeUnit.SECONDS)) {
+                Object awaited = exchange;
+                Progress now = new Progress(awaited, awaited == null ? Optional.empty() : process.info().totalCpuDuration());
+                stillSeconds = now.computed().isPresent() && now.equals(last) ? stillSeconds + 1 : 0;
+                last = now;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        kill();
     }
 
     boolean isAlive() {
@@ -63,8 +98,11 @@ final class BindingProcess {
         return Watchdog.residentBytes(process.toHandle()) > MOST_IDLE_BYTES;
     }
 
+    /** The pipes are closed once it has ended, and not under a thread that uses them. */
     void kill() {
-        process.destroyForcibly();
+        if (process.isAlive()) {
+            process.toHandle().destroyForcibly();
+        }
     }
 
     /** Returns its status, which is its own if it was ending anyway. {@link Process#onExit} would need the common pool. */

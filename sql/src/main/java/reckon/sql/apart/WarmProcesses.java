@@ -31,8 +31,15 @@ final class WarmProcesses {
             Thread.currentThread().interrupt();
             throw new CancellationException("planning was interrupted");
         }
-        BindingProcess process =
-                idle.isEmpty() ? new BindingProcess() : idle.pop().process();
+        if (idle.isEmpty()) {
+            return takeNew();
+        }
+        busy++;
+        return idle.pop().process();
+    }
+
+    synchronized BindingProcess takeNew() {
+        BindingProcess process = new BindingProcess();
         busy++;
         return process;
     }

@@ -3,6 +3,7 @@ package reckon.sql.apart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.List;
@@ -186,21 +187,43 @@ class BindersTest {
         CompletableFuture<Boolean> killed = new CompletableFuture<>();
         Pipeline bound = bind(Binders.SHARED, ORDINARY, spec -> {
             if (killed.complete(true)) {
-                ProcessHandle.current().children().forEach(child -> {
-                    child.destroyForcibly();
-                    child.onExit().join();
-                });
+                ProcessHandle.current().children().forEach(BindersTest::kill);
             }
             return source(spec);
         });
         assertThat(bound).isEqualTo(Binder.bind("p.sql", ORDINARY, SETTINGS, BindersTest::source));
     }
 
+    /** The job is longer than a pipe holds. The second process must not be given the repeat. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void pausedProcessesAreReplacedAndTheJobDoneAgain() throws IOException, InterruptedException {
+        aPipelineWhoseInputDoesNotAnswerHoldsUpNoOther();
+        List<ProcessHandle> paused = ProcessHandle.current().children().toList();
+        assertThat(paused).hasSizeGreaterThan(1);
+        String sql = ORDINARY + " ".repeat(200_000);
+        try {
+            for (ProcessHandle process : paused) {
+                new ProcessBuilder("kill", "-STOP", Long.toString(process.pid())).start().waitFor();
+            }
+            assertThat(bind(Binders.SHARED, sql, BindersTest::source))
+                    .isEqualTo(Binder.bind("p.sql", sql, SETTINGS, BindersTest::source));
+        } finally {
+            paused.forEach(BindersTest::kill);
+        }
+    }
+
+    private static void kill(ProcessHandle process) {
+        process.destroyForcibly();
+        process.onExit().join();
+    }
+
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aProcessIsEndedThoughTheCommonPoolIsTaken() throws InterruptedException {
+        // The tasks beyond the pool's own threads are for any spare ones.
         int threads = 4 * ForkJoinPool.getCommonPoolParallelism() + 64;
-        CountDownLatch taken = new CountDownLatch(1);
+        CountDownLatch taken = new CountDownLatch(ForkJoinPool.getCommonPoolParallelism());
         Semaphore free = new Semaphore(0);
         try {
             for (int thread = 0; thread < threads; thread++) {
