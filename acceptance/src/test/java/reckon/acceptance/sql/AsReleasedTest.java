@@ -327,13 +327,67 @@ class AsReleasedTest {
         assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected);
     }
 
+    /** The first table has had the macros rewritten. */
+    private static String withUnnamedColumns(String query) {
+        return """
+                CREATE VIEW v AS SELECT 0 AS k, i::DOUBLE AS x, i::DECIMAL(4, 1) AS d FROM 't/*.parquet' WHERE i < 3;
+                CREATE MACRO abs(x) AS 7;
+                CREATE MACRO spread() AS TABLE (SELECT stddev(x) FROM v), (n) AS TABLE (SELECT median(d) FROM v WHERE k = n);
+                CREATE MACRO seven() AS TABLE SELECT abs(1);
+                CREATE MACRO described() AS (SELECT to_json(s) FROM (SELECT stddev(x) FROM v) s);
+                CREATE MACRO total(c) AS TABLE SELECT sum(c) FROM v;
+                CREATE MACRO middle(c) AS TABLE SELECT median(d + c) FROM v;
+                CREATE MACRO above(c) AS TABLE SELECT d FROM v WHERE d > (SELECT median(d + c) FROM v);
+                CREATE MACRO joined(c) AS TABLE SELECT concat_ws('-', c, [k]) FROM v LIMIT 1;
+                CREATE MACRO "one more"(c) AS c + 1;
+                CREATE TABLE first AS FROM spread(), spread(0), middle(1), (SELECT described() AS j);
+                FROM middle(1) WHERE false;
+                SELECT CASE WHEN (SELECT count(*) FROM 't/*.parquet') = 0 THEN error('no input') END;
+                CREATE TABLE result AS\s""" + query;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            UNPIVOT (FROM spread()) ON COLUMNS(*)                                | stddev(x),1.0
+            UNPIVOT (FROM spread(0)) ON COLUMNS(*)                               | median(d),1.0
+            FROM spread() UNION BY NAME SELECT 1 AS "stddev(x)"                  | 1.0
+            SELECT "median(d)" FROM spread(0)                                    | 1.0
+            UNPIVOT (FROM seven()) ON COLUMNS(*)                                 | abs(1),7
+            SELECT described()                                                   | {"stddev(x)":1.0}
+            UNPIVOT (SELECT (SELECT stddev(x) FROM v)) ON COLUMNS(*)             | (SELECT stddev(x) FROM v),1.0
+            SELECT (SELECT to_json(s) FROM (SELECT stddev(x) FROM v) s)          | {"stddev(x)":1.0}
+            UNPIVOT (SELECT stddev(#2) FROM v) ON COLUMNS(*)                     | stddev(#2),1.0
+            UNPIVOT (SELECT stddev(COLUMNS('x')) FROM v) ON COLUMNS(*)           | x,1.0
+            UNPIVOT (SELECT (SELECT stddev(COLUMNS('x')) FROM v)) ON COLUMNS(*)  | (SELECT stddev(COLUMNS('x')) FROM v),1.0
+            UNPIVOT (SELECT stddev(COLUMNS('x')) IN (SELECT 1) FROM v) ON COLUMNS(*) | x,true
+            FROM (SELECT (SELECT max(i) FROM 't/*.parquet')) s(m)                | 199
+            FROM (SELECT (SELECT stddev(i::DOUBLE) FROM 't/*.parquet' WHERE i < 3)) s(m) | 1.0
+            UNPIVOT (FROM total(2)) ON COLUMNS(*)                                | sum(2),6
+            UNPIVOT (FROM middle(1) t(m)) ON COLUMNS(*)                          | m,2.0
+            UNPIVOT (FROM above(0)) ON COLUMNS(*)                                | d,2.0
+            UNPIVOT (SELECT "one more"(1)) ON COLUMNS(*)                         | "one more"(1),2
+            """)
+    void aColumnOfAMacroOrWithASubqueryKeepsItsName(String query, String expected) {
+        assertThat(rows(engine.check(withUnnamedColumns(query), InProcess.OPTIONS))).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+                "UNPIVOT (FROM middle(1)) ON COLUMNS(*)",
+                "SELECT to_json(s) FROM middle(1) s",
+                "UNPIVOT (SELECT stddev(coalesce(*COLUMNS('x'))) FROM v) ON COLUMNS(*)"
+            })
+    void aNameThatCannotBeKeptIsNotPublished(String query, @TempDir Path out) {
+        String sql = withUnnamedColumns(query);
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContaining("give that column an alias");
+        assertThatThrownBy(() -> ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
+                .hasMessageContaining("give that column an alias");
+    }
+
     @Test
-    void aMacrosInnerColumnKeepsItsName() {
-        List<String> names = rows(engine.check("""
-                CREATE MACRO spread() AS TABLE SELECT stddev(x) FROM (SELECT i::DOUBLE AS x FROM 't/*.parquet');
-                CREATE TABLE result AS SELECT name FROM (UNPIVOT (FROM spread()) ON COLUMNS(*))""", InProcess.OPTIONS));
-        ExpectedToFail.because(
-                "it is named after the rewritten formula",
-                () -> assertThat(names).containsExactly("stddev(x)"));
+    void aColumnWithAMacrosParameterIsMatchedByItsName() {
+        List<String> rows = rows(engine.check(
+                withUnnamedColumns("FROM middle(1) UNION BY NAME SELECT 2 AS \"median((d + 1))\""), InProcess.OPTIONS));
+        ExpectedToFail.because("it is named after the rewritten formula", () -> assertThat(rows).containsExactly("2.0"));
     }
 }

@@ -1,5 +1,6 @@
 package reckon.sql.bind;
 
+import reckon.sql.Nodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,10 @@ public final class Checks {
         reports.add(new Definition(
                 Definition.Kind.TEMP_TABLE, Pipeline.FINDINGS + number, List.of(), false, query, check.line()));
         return reports.getLast();
+    }
+
+    static boolean isReport(JsonNode plan) {
+        return Nodes.text(plan.at("/expressions/0"), "alias").equals("check number");
     }
 
     /** The last check, which fails with all of those sentences. The counts come first, since a long error is cut. */

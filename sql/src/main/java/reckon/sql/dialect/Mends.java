@@ -68,9 +68,10 @@ public final class Mends {
                 new ReleasedArguments());
     }
 
-    /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. */
+    /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. A macro's columns keep their names from here on. */
     public Definition parsedWhole(Definition written) {
-        Definition parsed = written.withEdits(LostClauses.in(written.body(), session));
+        Definition named = written.kind() == Definition.Kind.MACRO ? GeneratedNames.inMacro(written, session) : written;
+        Definition parsed = named.withEdits(LostClauses.in(named.body(), session));
         return parsed.withEdits(new OrderedMacros(session, macros, this::define).in(parsed));
     }
 

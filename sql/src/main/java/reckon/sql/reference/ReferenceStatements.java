@@ -1,5 +1,9 @@
 package reckon.sql.reference;
 
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.HashMap;
+import reckon.sql.bind.ShownNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -165,13 +169,21 @@ final class ReferenceStatements {
         return plan(edited).isPresent() ? edited : query;
     }
 
-    /** The inverse of {@link #overEmpty}. */
+    /** The inverse of {@link #overEmpty}. It goes by tokens, since the name of a column may quote a stand-in. */
     private String overFiles(String sql, Definition definition) {
-        String text = sql;
+        Map<String, String> files = new HashMap<>();
         for (FileReads.FileRead file : new FileReads(session).in(definition)) {
-            text = text.replace(standInName(file, definition), reads.apply(file.spec()));
+            files.put(standInName(file, definition), reads.apply(file.spec()));
         }
-        return text;
+        Fragment text = Fragment.of(sql);
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int index = 0; index < text.size(); index++) {
+            String read = files.get(Sql.identifier(text.at(index).name()));
+            if (read != null) {
+                edits.add(new Fragment.Edit(index, index, read));
+            }
+        }
+        return edits.isEmpty() ? sql : text.text(edits);
     }
 
     private String standIn(FileReads.FileRead file, Definition definition) {
@@ -204,6 +216,7 @@ final class ReferenceStatements {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "DuckDB alone would be wrong, so the reference run refuses " + form);
         });
+        ShownNames.refuseRewritten(plan);
         CutConstants.check(plan);
         compared.guard(plan, query);
         String guarded = WrittenCasts.guarded(empty, query, 0);

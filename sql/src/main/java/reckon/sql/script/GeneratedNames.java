@@ -1,5 +1,7 @@
 package reckon.sql.script;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,26 +25,50 @@ public final class GeneratedNames {
 
     private final Fragment sql;
     private final Session session;
+
+    /** DuckDB names a column with one of these after the argument of each call. */
+    private final Set<String> parameters;
+
     private final List<Fragment.Edit> edits = new ArrayList<>();
 
     /** The tokens of columns that DuckDB names only as it binds them. An alias in one would show in that name. */
     private final BitSet untouched = new BitSet();
 
-    private GeneratedNames(Fragment sql, Session session) {
+    private GeneratedNames(Fragment sql, Session session, Set<String> parameters) {
         this.sql = sql;
         this.session = session;
+        this.parameters = parameters;
+    }
+
+    public static Definition inMacro(Definition macro, Session session) {
+        Fragment written = Fragment.of(macro.body().text());
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (MacroBody body : MacroBody.allIn(written, 0)) {
+            Set<String> parameters = written.items(body.parameters()).stream()
+                    .map(parameter -> parameter.at(0).name())
+                    .collect(Collectors.toSet());
+            int first = written.closing(body.parameters()) + (body.isTable() ? 3 : 2);
+            int end = (int) written.tokens().stream().filter(token -> token.start() < body.end()).count();
+            new GeneratedNames(written.slice(first, end), session, parameters)
+                    .aliases()
+                    .forEach(edit -> edits.add(new Fragment.Edit(first + edit.first(), first + edit.last(), edit.replacement())));
+        }
+        return macro.withEdits(edits);
     }
 
     public static String asAliases(Fragment sql, Session session) {
-        GeneratedNames names = new GeneratedNames(sql, session);
-        for (int index = 0; index < sql.size(); index = names.untouched.nextClearBit(index + 1)) {
-            if (sql.at(index).is("select") && names.givesNames(index)) {
-                names.inSelect(index);
-            } else if (sql.at(index).is("pivot") && names.givesNames(index)) {
-                names.inPivot(index);
+        return sql.text(new GeneratedNames(sql, session, Set.of()).aliases());
+    }
+
+    private List<Fragment.Edit> aliases() {
+        for (int index = 0; index < sql.size(); index = untouched.nextClearBit(index + 1)) {
+            if (sql.at(index).is("select") && givesNames(index)) {
+                inSelect(index);
+            } else if (sql.at(index).is("pivot") && givesNames(index)) {
+                inPivot(index);
             }
         }
-        return sql.text(names.edits);
+        return edits;
     }
 
     private boolean givesNames(int keyword) {
@@ -99,11 +125,10 @@ public final class GeneratedNames {
     private void addAlias(String query, int first, int last) {
         JsonNode formula = session.syntaxTree(query, 0).at("/statements/0/node/select_list/0");
         if (!Nodes.text(formula, "alias").isEmpty()
-                || Nodes.text(formula, "class").equals("COLUMN_REF")) {
+                || Nodes.text(formula, "class").matches("COLUMN_REF|POSITIONAL_REFERENCE")) {
             return;
         }
-        if (Nodes.all(formula).stream()
-                .anyMatch(node -> Nodes.text(node, "class").matches("STAR|SUBQUERY|POSITIONAL_REFERENCE"))) {
+        if (hasOwnStar(formula) || Lexer.tokens(query).stream().map(Token::name).anyMatch(parameters::contains)) {
             untouched.set(first, last);
             return;
         }
@@ -111,5 +136,14 @@ public final class GeneratedNames {
                 "system.main.json_deserialize_sql(system.main.json_serialize_sql(" + Sql.literal(query) + "))");
         String name = HidingMacros.asWritten(String.valueOf(spelt).substring(SELECT.length()));
         edits.add(new Fragment.Edit(last, last, sql.slice(last, last + 1).text() + " AS " + Sql.identifier(name)));
+    }
+
+    /** One outside its subqueries. */
+    private static boolean hasOwnStar(JsonNode node) {
+        return switch (Nodes.text(node, "class")) {
+            case "STAR" -> true;
+            case "SUBQUERY" -> hasOwnStar(node.path("child"));
+            default -> node.valueStream().anyMatch(GeneratedNames::hasOwnStar);
+        };
     }
 }
