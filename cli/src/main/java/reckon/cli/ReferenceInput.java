@@ -49,7 +49,8 @@ import reckon.planner.rewrite.column.ReadFields;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
-import reckon.sql.bind.Binder;
+import reckon.sql.apart.Binders;
+import reckon.sql.script.Limits;
 import reckon.sql.reference.ReferenceRun;
 import reckon.sql.write.SqlWriter;
 import reckon.task.SourceCopy;
@@ -100,7 +101,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         catalog.readTablesWith(new IcebergTables(() -> earlier));
     }
 
-    /** Refuses what admission would, for its input's sake. Of a pipeline that cannot be bound, the reference run is the judge. */
+    /** Refuses what admission would, for its input or for what binding takes. Of any other pipeline that cannot be bound, the reference run is the judge. */
     void check(String file, String sql, Map<String, String> variables, List<ExpectedFile> expected) {
         InputFiles files = new InputFiles(root, site, new TreeMap<>());
         Delivery delivery = new Delivery(files, expected);
@@ -109,7 +110,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             BindSettings settings = new BindSettings(variables, Instant.now(), timeZone, histories);
             pipeline = new FolderPruning(catalog, sql, timeZone, !expected.isEmpty())
                     .bind(
-                            (foresee, sources) -> Binder.bind(
+                            (foresee, sources) -> Binders.SHARED.bind(
                                     file,
                                     sql,
                                     settings,
@@ -120,6 +121,9 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                                     sources),
                             catalog::pin);
         } catch (ReckonException unbound) {
+            if (Limits.areExceededBy(unbound)) {
+                throw unbound;
+            }
             delivery.requireListedFiles();
             return;
         }

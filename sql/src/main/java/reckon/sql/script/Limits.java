@@ -1,5 +1,7 @@
 package reckon.sql.script;
 
+import reckon.plan.ReckonException;
+import java.util.regex.Pattern;
 import reckon.sql.Refusal;
 
 /** How large a pipeline may be. Past these, DuckDB's recursion or ours could overflow a worker's stack. */
@@ -43,7 +45,15 @@ public final class Limits {
     /** A path or an option is any constant expression, and the coordinator computes it. */
     public static final int CONSTANT_SECONDS = 30;
 
+    /** Is in each refusal for what binding takes. */
+    private static final Pattern EXCESS =
+            Pattern.compile("grows too large when its macros|computing a constant takes more than \\d+ s");
+
     private Limits() {}
+
+    public static boolean areExceededBy(ReckonException refusal) {
+        return EXCESS.matcher(refusal.getMessage()).find();
+    }
 
     public static Refusal tooLarge(int line) {
         return new Refusal(
