@@ -36,9 +36,9 @@ In 614 bindings of the SQL, planner and random tests, the child's pipeline was e
 - Each coordinator has one more process of about 230 MB, part of it shared, and up to five for a minute after a burst.
 - A coordinator's start and a local `explain` take about a second more of processor time.
 - Doubling macros and aliases were refused at once. That now takes up to 30 s of processor time.
-- `reckon reference` binds in its own process as before, and has lost the count of nested `CASE`.
+- `reckon reference` bound in its own process until 0.15.0, without the count of nested `CASE`.
 - On other systems than Linux only the time and the heap are limited.
-- Planning is still the leader's. Many large cubes are bounded there only by what their binding may take, and by the size of its result.
+- Planning is still the leader's. It has had [limits of its own](bug-planning-without-a-limit.md) since 0.15.0.
 
 ## Wrong guesses
 

@@ -7,3 +7,4 @@
 - **What lost.** Guarding all that can raise would put a `CASE` around most arithmetic. A copy of the view for each reader would repeat its joins.
 - **What stays.** No condition passes a join or a grouping, and an overflow has no guard. Both fail loudly.
 - **Test.** `UnwantedValuesTest`, whose case with a join is expected to fail.
+- **Read again for 0.15.0, and not tried.** A guard is a formula of the view's own row, and whether a join keeps that row is not. The formula would have to move above the join, out of a view that others may share.

@@ -48,10 +48,10 @@ import reckon.plan.night.InputRecord;
 import reckon.planner.rewrite.column.ReadFields;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
-import reckon.sql.bind.BindSettings;
 import reckon.sql.apart.Binders;
-import reckon.sql.script.Limits;
+import reckon.sql.bind.BindSettings;
 import reckon.sql.reference.ReferenceRun;
+import reckon.sql.script.Limits;
 import reckon.sql.write.SqlWriter;
 import reckon.task.SourceCopy;
 

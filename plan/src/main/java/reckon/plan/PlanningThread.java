@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Where pipelines are bound and planned: on a stack deep enough for the largest, and only while someone waits. */
 public final class PlanningThread {
@@ -16,6 +17,7 @@ public final class PlanningThread {
 
     private volatile boolean abandoned;
     private volatile Runnable interruption = () -> {};
+    private @Nullable PlanningBudget budget;
 
     private PlanningThread() {}
 
@@ -48,6 +50,18 @@ public final class PlanningThread {
         }
     }
 
+    /** The same for a user's request, which is refused at a {@link #checkpoint} once it has taken too much. */
+    public static <T> T callWithinBudget(Supplier<T> work) {
+        return call(() -> {
+            CURRENT.get().budget = new PlanningBudget(PlanningBudget.PROCESSOR_TIME);
+            try {
+                return work.get();
+            } finally {
+                CURRENT.get().budget = null;
+            }
+        });
+    }
+
     /** Work beside it, on a stack as deep. Nothing abandons that. */
     public static Thread start(Runnable work) {
         return Thread.ofPlatform()
@@ -59,8 +73,15 @@ public final class PlanningThread {
 
     /** Ends work that nobody waits for. Every walk over a plan passes here; on other threads it does nothing. */
     public static void checkpoint() {
-        if (CURRENT.isBound() && CURRENT.get().abandoned) {
+        if (!CURRENT.isBound()) {
+            return;
+        }
+        PlanningThread thread = CURRENT.get();
+        if (thread.abandoned) {
             throw new CancellationException("planning was abandoned");
+        }
+        if (thread.budget != null) {
+            thread.budget.step();
         }
     }
 

@@ -338,7 +338,6 @@ class AsReleasedTest {
                 CREATE MACRO total(c) AS TABLE SELECT sum(c) FROM v;
                 CREATE MACRO middle(c) AS TABLE SELECT median(d + c) FROM v;
                 CREATE MACRO above(c) AS TABLE SELECT d FROM v WHERE d > (SELECT median(d + c) FROM v);
-                CREATE MACRO joined(c) AS TABLE SELECT concat_ws('-', c, [k]) FROM v LIMIT 1;
                 CREATE MACRO "one more"(c) AS c + 1;
                 CREATE TABLE first AS FROM spread(), spread(0), middle(1), (SELECT described() AS j);
                 FROM middle(1) WHERE false;
@@ -368,11 +367,13 @@ class AsReleasedTest {
             UNPIVOT (SELECT "one more"(1)) ON COLUMNS(*)                         | "one more"(1),2
             """)
     void aColumnOfAMacroOrWithASubqueryKeepsItsName(String query, String expected) {
-        assertThat(rows(engine.check(withUnnamedColumns(query), InProcess.OPTIONS))).containsExactly(expected);
+        assertThat(rows(engine.check(withUnnamedColumns(query), InProcess.OPTIONS)))
+                .containsExactly(expected);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
+    @ValueSource(
+            strings = {
                 "UNPIVOT (FROM middle(1)) ON COLUMNS(*)",
                 "SELECT to_json(s) FROM middle(1) s",
                 "UNPIVOT (SELECT stddev(coalesce(*COLUMNS('x'))) FROM v) ON COLUMNS(*)"
@@ -380,7 +381,8 @@ class AsReleasedTest {
     void aNameThatCannotBeKeptIsNotPublished(String query, @TempDir Path out) {
         String sql = withUnnamedColumns(query);
         assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContaining("give that column an alias");
-        assertThatThrownBy(() -> ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
+        assertThatThrownBy(() ->
+                        ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
                 .hasMessageContaining("give that column an alias");
     }
 
@@ -388,6 +390,8 @@ class AsReleasedTest {
     void aColumnWithAMacrosParameterIsMatchedByItsName() {
         List<String> rows = rows(engine.check(
                 withUnnamedColumns("FROM middle(1) UNION BY NAME SELECT 2 AS \"median((d + 1))\""), InProcess.OPTIONS));
-        ExpectedToFail.because("it is named after the rewritten formula", () -> assertThat(rows).containsExactly("2.0"));
+        ExpectedToFail.because(
+                "it is named after the rewritten formula",
+                () -> assertThat(rows).containsExactly("2.0"));
     }
 }

@@ -34,6 +34,7 @@ import reckon.input.store.InputPlace;
 import reckon.input.store.InputRoots;
 import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
+import reckon.plan.PlanningThread;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
@@ -107,7 +108,7 @@ public final class ClusterPlanning {
             InputFiles input =
                     new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
             Instant time = EarlierInput.timeOf(majority, request.usedKey()).orElse(now);
-            return Planning.with(
+            return PlanningThread.callWithinBudget(() -> Planning.with(
                     request,
                     time,
                     catalog,
@@ -115,7 +116,7 @@ public final class ClusterPlanning {
                     published,
                     cluster,
                     laps,
-                    planning -> work.apply(measured(vouched(planning, input, scheduler), now)));
+                    planning -> work.apply(measured(vouched(planning, input, scheduler), now))));
         } finally {
             turn.release();
         }

@@ -3,6 +3,7 @@ package reckon.planner.rewrite;
 import java.util.function.BiFunction;
 import reckon.plan.Pipeline;
 import reckon.planner.PlanOptions;
+import reckon.planner.PlanSize;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
 import reckon.planner.rewrite.aggregate.AggregateBeforeJoin;
@@ -72,6 +73,7 @@ public final class Rewriter {
     /** Settles all that SQL leaves open, from the pipeline as written, so that no rule can change a result. */
     private void fixMeaning() {
         run(DropUnreadViews::apply);
+        PlanSize.checkWritten(pipeline);
         run(FreshIds::apply);
         run(BlankDeadValues::apply);
         run(IsolateChoices::apply);

@@ -20,6 +20,7 @@ import reckon.plan.Rel;
 import reckon.plan.Split;
 import reckon.plan.Stage;
 import reckon.plan.Type;
+import reckon.planner.PlanSize;
 import reckon.planner.estimate.Estimator;
 
 /** The nodes of a plan as they are added, with what is written and agreed. */
@@ -41,6 +42,7 @@ final class Graph {
     private final List<Agreed> agreed = new ArrayList<>();
     private final Map<Column, Double> widths = new HashMap<>();
     private final Rel noRows = new Rel.Values(List.of(), List.of());
+    private final PlanSize size = new PlanSize();
     private final ColumnFactory columns;
     private final Estimator estimator;
     private Node.Purpose purpose = new Node.Purpose("", null);
@@ -178,6 +180,9 @@ final class Graph {
     }
 
     private Node register(Node node) {
+        size.addOperator(
+                node.columns().size(),
+                node.work() instanceof Node.Work.Operator(Rel operator) ? Operands.of(operator) : Stream.of());
         nodes.add(node);
         byHandle.put(node.handle(), node);
         return node;

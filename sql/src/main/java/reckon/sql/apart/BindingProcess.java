@@ -1,16 +1,16 @@
 package reckon.sql.apart;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.util.Optional;
-import java.time.Duration;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
@@ -80,7 +80,9 @@ final class BindingProcess {
         try {
             while (stillSeconds < MOST_STILL_SECONDS && !process.waitFor(1, TimeUnit.SECONDS)) {
                 Object awaited = exchange;
-                Progress now = new Progress(awaited, awaited == null ? Optional.empty() : process.info().totalCpuDuration());
+                Progress now = new Progress(
+                        awaited,
+                        awaited == null ? Optional.empty() : process.info().totalCpuDuration());
                 stillSeconds = now.computed().isPresent() && now.equals(last) ? stillSeconds + 1 : 0;
                 last = now;
             }

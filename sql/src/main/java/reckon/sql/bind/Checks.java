@@ -1,12 +1,12 @@
 package reckon.sql.bind;
 
-import reckon.sql.Nodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.plan.Pipeline;
+import reckon.sql.Nodes;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;

@@ -42,6 +42,7 @@ public final class ShownNames {
                 && CALL.matcher(name)
                         .results()
                         .map(call -> call.group(1))
-                        .anyMatch(function -> COPY_OF_A_MACRO.matcher(function).matches() || BuiltIns.givesValue(function));
+                        .anyMatch(function ->
+                                COPY_OF_A_MACRO.matcher(function).matches() || BuiltIns.givesValue(function));
     }
 }

@@ -1,10 +1,9 @@
 package reckon.sql.reference;
 
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.HashMap;
-import reckon.sql.bind.ShownNames;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import reckon.plan.Lists;
@@ -18,6 +17,7 @@ import reckon.sql.Sql;
 import reckon.sql.bind.Checks;
 import reckon.sql.bind.Context;
 import reckon.sql.bind.ErrorCalls;
+import reckon.sql.bind.ShownNames;
 import reckon.sql.cast.CastTrial;
 import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.CutConstants;

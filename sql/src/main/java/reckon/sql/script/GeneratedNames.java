@@ -1,10 +1,10 @@
 package reckon.sql.script;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
@@ -48,10 +48,13 @@ public final class GeneratedNames {
                     .map(parameter -> parameter.at(0).name())
                     .collect(Collectors.toSet());
             int first = written.closing(body.parameters()) + (body.isTable() ? 3 : 2);
-            int end = (int) written.tokens().stream().filter(token -> token.start() < body.end()).count();
+            int end = (int) written.tokens().stream()
+                    .filter(token -> token.start() < body.end())
+                    .count();
             new GeneratedNames(written.slice(first, end), session, parameters)
                     .aliases()
-                    .forEach(edit -> edits.add(new Fragment.Edit(first + edit.first(), first + edit.last(), edit.replacement())));
+                    .forEach(edit -> edits.add(
+                            new Fragment.Edit(first + edit.first(), first + edit.last(), edit.replacement())));
         }
         return macro.withEdits(edits);
     }

@@ -1,7 +1,7 @@
 package reckon.sql.script;
 
-import reckon.plan.ReckonException;
 import java.util.regex.Pattern;
+import reckon.plan.ReckonException;
 import reckon.sql.Refusal;
 
 /** How large a pipeline may be. Past these, DuckDB's recursion or ours could overflow a worker's stack. */

@@ -204,7 +204,9 @@ class BindersTest {
         String sql = ORDINARY + " ".repeat(200_000);
         try {
             for (ProcessHandle process : paused) {
-                new ProcessBuilder("kill", "-STOP", Long.toString(process.pid())).start().waitFor();
+                new ProcessBuilder("kill", "-STOP", Long.toString(process.pid()))
+                        .start()
+                        .waitFor();
             }
             assertThat(bind(Binders.SHARED, sql, BindersTest::source))
                     .isEqualTo(Binder.bind("p.sql", sql, SETTINGS, BindersTest::source));
