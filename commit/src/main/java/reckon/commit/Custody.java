@@ -354,8 +354,17 @@ public final class Custody {
                         }));
     }
 
+    /** So it was void before, by an entry that a backup lacks, and another run has moved the series. */
+    private boolean hasPassedOnItsNumbers(Receipt run) {
+        return term.read(LedgerView::runs).stream()
+                .anyMatch(other -> other.state() == Run.State.PUBLISHED
+                        && run.sharesANumberWith(other.result().drawn()));
+    }
+
     private Later<Done> enterAsVoid(Receipt run, boolean isBarred, Logbook.Entry last) {
-        Receipt given = isBarred && !run.isCountedIn(Logbook.merged(last.series(), term.read(LedgerView::series)))
+        boolean holdsNumbers = run.isCountedIn(Logbook.merged(last.series(), term.read(LedgerView::series)))
+                && !hasPassedOnItsNumbers(run);
+        Receipt given = isBarred && !holdsNumbers
                 ? run.withoutNumbers()
                 : run.with(Retention.VOID);
         return append(given.seriesEnds(), new Publication(given, List.of()))

@@ -182,6 +182,31 @@ class CustodyOnEachStoreTest {
     }
 
     @Test
+    void aVoidRunDoesNotTakeItsNumbersBackWhenABackupLacksItsEntry() throws Exception {
+        Shelf shelf = shelf(false);
+        Records records = shelf.open().records();
+        Receipt stuck;
+        List<String> copied;
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), shelf)) {
+            lost.bill("monday");
+            Publication run = lost.commit("tuesday", Map.of("INV", 10L));
+            assertThat(lost.custody.enter(run)).isTrue();
+            stuck = run.receipt();
+            copied = records.names("");
+            lost.custody.makeVoid(stuck);
+            assertThat(lost.bill("wednesday")).isEqualTo(3);
+        }
+        records.names("").stream().filter(name -> !copied.contains(name)).forEach(records::delete);
+
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
+            rebuilt.recover(true);
+            rebuilt.custody.makeVoid(stuck);
+
+            assertThat(rebuilt.bill("thursday")).isEqualTo(5);
+        }
+    }
+
+    @Test
     void noRunIsMissingFromAnUnmountedWarehouseUntilItIsGivenUp() throws Exception {
         Shelf shelf = shelf(false);
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf)) {

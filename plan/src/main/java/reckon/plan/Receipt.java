@@ -69,6 +69,13 @@ public record Receipt(
         return drawn.entrySet().stream().anyMatch(own -> own.getValue().first() <= ends.getOrDefault(own.getKey(), 0L));
     }
 
+    public boolean sharesANumberWith(Map<String, Numbers> others) {
+        return drawn.entrySet().stream().anyMatch(own -> {
+            Numbers theirs = others.get(own.getKey());
+            return theirs != null && theirs.first() <= own.getValue().last() && own.getValue().first() <= theirs.last();
+        });
+    }
+
     /** Of a void run whose numbers go to later runs. */
     public Receipt withoutNumbers() {
         return with(profile, Retention.VOID, new TreeMap<>(), new TreeMap<>());
