@@ -364,9 +364,7 @@ public final class Custody {
     private Later<Done> enterAsVoid(Receipt run, boolean isBarred, Logbook.Entry last) {
         boolean holdsNumbers = run.isCountedIn(Logbook.merged(last.series(), term.read(LedgerView::series)))
                 && !hasPassedOnItsNumbers(run);
-        Receipt given = isBarred && !holdsNumbers
-                ? run.withoutNumbers()
-                : run.with(Retention.VOID);
+        Receipt given = isBarred && !holdsNumbers ? run.withoutNumbers() : run.with(Retention.VOID);
         return append(given.seriesEnds(), new Publication(given, List.of()))
                 .then(entry -> entry.map(this::finishVoiding).orElseGet(Later::done))
                 .recover(RuntimeException.class, e -> {

@@ -72,7 +72,9 @@ public record Receipt(
     public boolean sharesANumberWith(Map<String, Numbers> others) {
         return drawn.entrySet().stream().anyMatch(own -> {
             Numbers theirs = others.get(own.getKey());
-            return theirs != null && theirs.first() <= own.getValue().last() && own.getValue().first() <= theirs.last();
+            return theirs != null
+                    && theirs.first() <= own.getValue().last()
+                    && own.getValue().first() <= theirs.last();
         });
     }
 

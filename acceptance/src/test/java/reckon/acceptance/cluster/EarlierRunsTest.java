@@ -303,6 +303,23 @@ class EarlierRunsTest {
     }
 
     @Test
+    void soCanOneWhoseNightWasReplacedWithOtherColumns() throws Exception {
+        String report = "CREATE TABLE fee_sum AS SELECT sum(fee) FROM 'published/renamed-*/renamed/*.parquet'";
+        String rated = report + ", 'renamed-rates.parquet'";
+        cluster.writeInput("renamed-rates.parquet", "SELECT 2 AS rate");
+        cluster.run("renamed-1", "CREATE TABLE renamed AS SELECT 5 AS fee").expect(0);
+        JsonNode first = cluster.run("sum-of-renamed", report).expect(0).json();
+        cluster.run("rated-renamed", rated).expect(0);
+        cluster.run("renamed-1b", "CREATE TABLE renamed AS SELECT 500 AS cents", "--replaces", "renamed-1")
+                .expect(0);
+
+        assertThat(cluster.run("sum-of-renamed", report).expect(0).json().path("run_id"))
+                .isEqualTo(first.path("run_id"));
+        cluster.run("sum-of-renamed", report + " LIMIT 1").expect(2);
+        assertThat(cluster.run("rated-renamed", rated).expect(2).err()).contains("reckon output");
+    }
+
+    @Test
     void aRunThatIsPlannedAgainBillsTheFilesThatItWasAdmittedWith() throws Exception {
         String night = """
                 CREATE TABLE p AS SELECT id, next_number('p', row_number() OVER (ORDER BY id)) AS no FROM '%s/*.parquet'

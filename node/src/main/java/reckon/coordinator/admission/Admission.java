@@ -136,7 +136,8 @@ public final class Admission {
         boolean isUnbound = failure.getCause() instanceof ReckonException cause
                 && cause.getCause() instanceof ReckonException binding
                 && binding.kind() == ReckonException.Kind.USAGE;
-        Optional<Run> run = isUnbound ? RetiredReads.repeatedBy(ticket.submission, services) : Optional.empty();
+        Optional<Run> run =
+                isUnbound ? UnboundRepeats.repeatedBy(ticket.submission, failure, services) : Optional.empty();
         run.ifPresent(this::requireWhole);
         return run;
     }

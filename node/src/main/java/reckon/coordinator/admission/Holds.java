@@ -102,7 +102,7 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                         || (cause instanceof ReckonException known && known.kind() == ReckonException.Kind.THROTTLED));
     }
 
-    private static Stream<Throwable> causesOf(Throwable failure) {
+    static Stream<Throwable> causesOf(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
 }

@@ -1,5 +1,6 @@
 package reckon.coordinator.admission;
 
+import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Majority;
@@ -12,17 +13,19 @@ import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
 import reckon.plan.night.Night;
 
-/** Answers the repeat of a published run that can never be bound again, since the runs which it read are retired. */
-final class RetiredReads {
-    private RetiredReads() {}
+/** Answers the repeat of a published run that no longer binds, since the runs which it read are retired or have other columns. */
+final class UnboundRepeats {
+    private UnboundRepeats() {}
 
-    /** Empty for any other submission. It blocks. */
-    static Optional<Run> repeatedBy(Submission submission, Services services) {
+    /** Empty for any other submission, and while input files are missing, which may come back. It blocks. */
+    static Optional<Run> repeatedBy(Submission submission, Throwable failure, Services services) {
+        boolean lacksFiles = Holds.causesOf(failure).anyMatch(NoSuchFileException.class::isInstance);
         PublishedRuns published = services.majority().readFresh(LedgerView::published);
         Run run = services.majority()
                 .read(view -> view.run(submission.key()))
                 .filter(Run::hasTables)
-                .filter(found -> found.profile().paths().stream().anyMatch(path -> isGone(path, published)))
+                .filter(found ->
+                        found.profile().paths().stream().anyMatch(path -> !lacksFiles || isGone(path, published)))
                 .orElse(null);
         Night night = run == null ? null : run.profile().night();
         if (run == null || night == null || !SameRequest.repeatsItsRun(services, submission)) {
@@ -38,8 +41,8 @@ final class RetiredReads {
         if (!night.input().isEmpty()) {
             throw Majority.asMistake(new Reply.Refused(
                     Reply.Reason.KEY_TAKEN,
-                    ("Key '%1$s' already has a run. Runs that it read are retired, so this request's input cannot be"
-                                    + " compared with it. `reckon output '%1$s'` gives its result.")
+                    ("Key '%1$s' already has a run. What it read is retired or has changed, so this request's input"
+                                    + " cannot be compared with it. `reckon output '%1$s'` gives its result.")
                             .formatted(run.key())));
         }
         return Optional.of(run);
