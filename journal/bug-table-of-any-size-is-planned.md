@@ -15,6 +15,10 @@ The table had files of one row with paths of about 320 bytes, and the only worke
 | 1,010,000 | It is refused by name after 25 s, and the leader has 1.5 GB. |
 | 990,000 | It fails after 54 s with an internal error, since a message passes 256 MiB. The leader has 2 GB, and the client does not retry. |
 | 490,000 | It is admitted after five minutes, with 2 GB in the leader. The worker then runs out of heap and stops. |
+| 220,000 | It is published after three minutes. |
 
 The heaps kept their limit of 4 GB, but were told to grow slowly. Without that, a first try with 490,000 files was broken off when the cluster held 8 GB.
-The last two rows are not fixed. A lower limit on files would refuse tables with short paths, which were not tried.
+
+So a scan is now also refused beyond 64 million characters in its paths, which is about 200,000 of these files (`TableSnapshotTest.fewerFilesAreAllowedIfTheirPathsAreLong`).
+That also refuses some tables which a larger cluster could read. The worker stopped while it packed a message; that the paths filled its heap is inferred.
+A million short paths, a smaller worker and a glob of as many plain files were not tried.

@@ -54,6 +54,9 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
     private static final int MOST_FILES = 1_000_000;
     private static final int MOST_PAIRS = 20_000_000;
 
+    /** A worker keeps the path of each file that it has read, and one worker may read them all. */
+    private static final int MOST_PATH_CHARACTERS = 64_000_000;
+
     private record Input(TableStore store, Locations locations) implements FileIO {
         @Override
         public InputFile newInputFile(String location) {
@@ -114,6 +117,7 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
     List<TableFile> files(Expr filter, int mostFiles, int mostPairs) {
         return naming(metadataFile, () -> {
             long pairs = 0;
+            long pathCharacters = 0;
             List<TableFile> files = new ArrayList<>();
             IdentityHashMap<DeleteFile, PartitionDeletes> knownFiles = new IdentityHashMap<>();
             Map<List<PartitionDeletes>, List<PartitionDeletes>> knownLists = new HashMap<>();
@@ -140,6 +144,8 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                         requireAtMost(mostPairs, pairs, "pairs of a data file and a file of deletes");
                         requireAtMost(mostFiles, files.size() + 1L, "data files");
                         files.add(fileOf(task, knownLists.computeIfAbsent(shared, first -> first)));
+                        pathCharacters += files.getLast().path().length();
+                        requireAtMost(MOST_PATH_CHARACTERS, pathCharacters, "characters in its paths");
                     }
                 }
             }

@@ -51,4 +51,32 @@ class TableSnapshotTest {
                     .hasMessageContainingAll("v1.json", "9 pairs");
         }
     }
+
+    @Test
+    void fewerFilesAreAllowedIfTheirPathsAreLong() throws IOException {
+        try (InMemoryCatalog catalog = new InMemoryCatalog()) {
+            catalog.initialize("lake", Map.of());
+            catalog.createNamespace(Namespace.of("db"));
+            Table table = catalog.createTable(
+                    TableIdentifier.of("db", "events"),
+                    new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())));
+            assertThat(withLongPaths(table, 0, 640).files(Expr.Literal.TRUE)).hasSize(640);
+            assertThatThrownBy(() -> withLongPaths(table, 640, 641).files(Expr.Literal.TRUE))
+                    .hasMessageContainingAll("v1.json", "64000000 characters");
+        }
+    }
+
+    private static TableSnapshot withLongPaths(Table table, int first, int end) {
+        var append = table.newFastAppend();
+        for (int file = first; file < end; file++) {
+            append.appendFile(DataFiles.builder(table.spec())
+                    .withPath("/lake/%099992d.parquet".formatted(file))
+                    .withFileSizeInBytes(9)
+                    .withRecordCount(2)
+                    .build());
+        }
+        append.commit();
+        return new TableSnapshot(
+                "db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""));
+    }
 }
