@@ -3,12 +3,15 @@ package reckon.acceptance.known;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import reckon.coordinator.admission.Inquest;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.Run;
 import reckon.plan.RunProfile;
+import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.index.IndexUse;
 
 /** Where the ledger makes a run wait, or judges its end, otherwise than one would wish. */
 class LedgerLimitsTest {
@@ -48,6 +51,23 @@ class LedgerLimitsTest {
         ExpectedToFail.because(
                 "the checks are reported in place of any other error",
                 () -> assertThat(run("night").result().refused()).isTrue());
+    }
+
+    @Test
+    void lostClaimsAreBuiltAgainAheadOfTheCommittedNightThatNeedsThem() {
+        var use = new IndexUse(List.of(), List.of("ids"), List.of(), List.of(), Waivers.NONE);
+        var night = new RunProfile(true, List.of("bills"), List.of(), null, null, use);
+        admit("night", night, ledger.view().published().seenBy(night));
+        String id = run("night").id();
+        var execution = ledger.view().execution(id).orElseThrow();
+        apply(new Command.Publish(id, 1, execution.number(), execution.series(), new TreeMap<>(), List.of(), "{}"));
+        assertThat(run("night").state()).isEqualTo(Run.State.COMMITTED);
+
+        admit("adopt-1", night.buildingClaims(), ledger.view().published().seenBy(night));
+
+        Run.State state = run("adopt-1").state();
+        ExpectedToFail.because(
+                "runs that read one index take turns", () -> assertThat(state).isEqualTo(Run.State.RUNNING));
     }
 
     private void admit(String key, RunProfile profile, List<String> seen) {
