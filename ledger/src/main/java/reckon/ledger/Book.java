@@ -95,6 +95,7 @@ final class Book implements LedgerView {
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
     private final List<Change> changes = new ArrayList<>();
+    private final Turns turns = new Turns(this);
 
     /** Made from the runs when it is next needed. */
     private @Nullable PublishedRuns published;
@@ -543,17 +544,17 @@ final class Book implements LedgerView {
 
     @Override
     public Optional<String> obstacleOf(Run queued) {
-        return new Turns(this).obstacleOf(queued).map(Turns.Obstacle::text);
+        return turns.obstacleOf(queued).map(Turns.Obstacle::text);
     }
 
     @Override
     public Optional<Run> runBefore(Run queued) {
-        return new Turns(this).obstacleOf(queued).map(Turns.Obstacle::run);
+        return turns.obstacleOf(queued).map(Turns.Obstacle::run);
     }
 
     @Override
     public Optional<Run> commitBefore(String runId) {
-        return runById(runId).filter(run -> run.state() == Run.State.COMMITTED).flatMap(new Turns(this)::commitBefore);
+        return runById(runId).filter(run -> run.state() == Run.State.COMMITTED).flatMap(turns::commitBefore);
     }
 
     @Override

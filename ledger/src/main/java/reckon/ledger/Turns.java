@@ -1,5 +1,6 @@
 package reckon.ledger;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,6 +34,9 @@ final class Turns {
 
     private final Book book;
 
+    /** Readers ask about one run after another, and lending ranks can compare each run with every other. */
+    private volatile @Nullable Line lastAsked;
+
     Turns(Book book) {
         this.book = book;
     }
@@ -53,7 +57,12 @@ final class Turns {
 
     /** Empty if the run's turn has come. It is then queued only if it must be planned again. */
     Optional<Obstacle> obstacleOf(Run run) {
-        return new Line().obstacleOf(run);
+        Line line = lastAsked;
+        if (line == null || line.isOutdated()) {
+            line = new Line();
+            lastAsked = line;
+        }
+        return line.obstacleOf(run);
     }
 
     /**
@@ -190,9 +199,11 @@ final class Turns {
         final List<Run> runs = new ArrayList<>();
         private final Map<String, Priority> ranks = new HashMap<>();
         private final List<Run> started;
+        private final List<Run> admitted = book.undecided();
+        private final PublishedRuns published = book.published();
 
         Line() {
-            for (Run run : book.undecided()) {
+            for (Run run : admitted) {
                 ranks.put(run.id(), run.terms().rank());
                 if (run.isUnplanned()) {
                     lendRankOf(run);
@@ -201,6 +212,11 @@ final class Turns {
             }
             sortByRank();
             started = Lists.filter(runs, run -> run.state() == State.RUNNING);
+        }
+
+        /** Its order rests on nothing else. */
+        boolean isOutdated() {
+            return !published.equals(book.published()) || !admitted.equals(book.undecided());
         }
 
         /** The earlier runs without which it cannot be planned must stay ahead of it, and so must those that they wait for. */

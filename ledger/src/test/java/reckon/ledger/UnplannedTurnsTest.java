@@ -8,6 +8,8 @@ import static reckon.plan.Priority.HIGH;
 import static reckon.plan.Priority.LOW;
 import static reckon.plan.Priority.NORMAL;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,6 +99,29 @@ class UnplannedTurnsTest {
                 assertThat(published).as("seed %d", seed).containsSubsequence(order);
             }
         }
+    }
+
+    /** The leader asks this of every queued run, again and again, while it holds the ledger's lock. */
+    @Test
+    void askingWhatEachRunOfALongQueueWaitsForCostsLittleMoreThanAskingOfOne() {
+        for (String name : List.of("a", "b")) {
+            for (int night = 0; night < 100; night++) {
+                admit(name + "-" + night, writes(name, name + "-*/" + name + "/*.parquet"), false, LOW);
+            }
+        }
+        admitUnplanned("report", writes("totals", "b-*/b/*.parquet"), false, NORMAL);
+
+        long ofOne = bytesToAskAbout(List.of(ledger.run("report")));
+
+        assertThat(bytesToAskAbout(ledger.view().undecided())).isLessThan(10 * ofOne);
+    }
+
+    /** Unlike time, what it allocates does not depend on how busy the machine is. */
+    private long bytesToAskAbout(List<Run> runs) {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long start = threads.getCurrentThreadAllocatedBytes();
+        assertThat(runs).noneMatch(run -> run.state() == QUEUED && mayGo(run.key()));
+        return threads.getCurrentThreadAllocatedBytes() - start;
     }
 
     /** Returns the keys in the order of their publication. */
