@@ -19,6 +19,9 @@ A repeat with other files no longer joins the run, since it would be told "publi
 | Treat the listing as a first plan's pins | The folders of pinned files are never ruled out, so a damaged file of last year would fail the run. |
 | Refuse such a reader | It refuses an ordinary first night. |
 
+**A regression.** A tester (a model) put a dangling link into an old day's folder, which failed the whole listing and refused the night. A search that fails is now halved until the folder is found, and that folder
+fails the run only if it is wanted. The same scene showed an older fault: a folder that Databricks was still writing hid why the pipeline did not bind, so the night was refused instead of queued.
+
 **Costs.** The request has stored format 2. One of format 1 is still read, and lists at its turn. The listing covers all folders, since the filters are not known yet.
 Until the run has a plan, a repeat cannot be compared if any listed file differs, even in a folder that will be ruled out. Input that is missing at admission now refuses the run, as it does any other.
 

@@ -3,6 +3,9 @@ package reckon.acceptance.nights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -102,6 +105,25 @@ class UnplannedRunsTest {
         });
 
         assertThat(RunningCluster.table(reader, "total")).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 11})
+    void aFolderThatCannotBeListedMattersOnlyIfItIsWanted(int written) throws IOException {
+        for (int day : List.of(1, written, 10)) {
+            office.write("fees/day=" + day + "/a.parquet", FEE);
+        }
+        Files.createSymbolicLink(office.input.resolve("fees/day=1/b.parquet"), Path.of("archived"));
+        Path unfinished = office.write("fees/day=" + written + "/part-0-tid-77-c000.parquet", "SELECT 2::BIGINT AS id, 70 AS fee");
+        Files.createFile(unfinished.resolveSibling("_started_77"));
+
+        JsonNode reader = behindTheFirstNight(FEES, () -> {});
+
+        if (written < 9) {
+            assertThat(RunningCluster.table(reader, "total")).containsExactly("5");
+        } else {
+            assertThat(reader.path("error").asString("")).contains("fees/day=11 could not be listed");
+        }
     }
 
     @Test

@@ -154,13 +154,18 @@ public final class FolderPruning {
                 throw e;
             }
             return fittingAmong(choice -> choice.folders.examples(), bindings)
-                    .or(() -> fittingAmong(choice -> catalog.unlikeFilesOf(choice.spec).stream(), bindings))
+                    .or(() -> fittingAmong(this::unlikeFilesOf, bindings))
                     .or(() -> Optional.of(Lists.map(
                                     keyed,
                                     each -> each.choice().earlierExample().orElse(each.example())))
                             .filter(earlier -> bindings.tried(earlier).isPresent()))
                     .orElseThrow(() -> e);
         }
+    }
+
+    /** A folder that cannot be listed must not hide why the pipeline does not bind, which may be a table that is yet to come. */
+    private Stream<String> unlikeFilesOf(FolderChoice choice) {
+        return unlessRefused(() -> catalog.unlikeFilesOf(choice.spec)).orElse(List.of()).stream();
     }
 
     private Optional<List<Source>> fittingAmong(Function<FolderChoice, Stream<String>> paths, FolderBindings bindings) {

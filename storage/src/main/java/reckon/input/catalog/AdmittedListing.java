@@ -22,6 +22,8 @@ import reckon.plan.Source.PinnedFile;
  * @param tables the metadata file of each Iceberg table, by what the pipeline names
  */
 public record AdmittedListing(List<File> files, SortedMap<String, String> tables) {
+    private static final String UNLISTED = "unlisted";
+
     /** @param times when its copies were written, where they can tell more than the fingerprint */
     public record File(String path, long bytes, String fingerprint, List<Long> times, List<String> holders) {
         static File of(AgreedFile found) {
@@ -35,9 +37,15 @@ public record AdmittedListing(List<File> files, SortedMap<String, String> tables
             return new File(path, -1, "", List.of(), List.of());
         }
 
-        /** One source or machine may read what another cannot. */
+        /** One source or machine may read what another cannot, but that does not complete a folder. */
         File or(File other) {
-            return bytes < 0 ? other : this;
+            boolean yields = other.fingerprint.equals(UNLISTED) || (bytes < 0 && !fingerprint.equals(UNLISTED));
+            return yields ? other : this;
+        }
+
+        /** It stands for all files of its folder, which are not known. */
+        static File ofUnlistedFolder(String path) {
+            return new File(path, -1, UNLISTED, List.of(), List.of());
         }
 
         public PinnedFile pinned() {
@@ -76,6 +84,12 @@ public record AdmittedListing(List<File> files, SortedMap<String, String> tables
     void requireUnchangedIn(List<AgreedFile> found, Predicate<String> searched) {
         Map<String, File> current = byPath(Lists.map(found, File::of));
         for (File file : Lists.filter(files, any -> searched.test(any.path))) {
+            if (file.fingerprint.equals(UNLISTED)) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        KeyFolders.folderOf(file.path)
+                                + " could not be listed when the run was admitted. Repeat the command to bill the input as it is now.");
+            }
             File now = current.get(file.path);
             if (now == null || !file.isLike(now) || !file.times.containsAll(now.times)) {
                 throw changed(file.path);

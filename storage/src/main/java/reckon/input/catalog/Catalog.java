@@ -2,6 +2,8 @@ package reckon.input.catalog;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import reckon.input.store.Store;
+import java.util.stream.Stream;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -124,11 +126,45 @@ public final class Catalog implements AutoCloseable {
                 Tables.Snapshot snapshot = open(spec).snapshot();
                 snapshots.put(snapshot.name(), snapshot.metadataFile());
             } else if (!spec.published()) {
-                allFilesOf(spec.listsRejects() ? spec.rejecting() : spec)
+                filesOf(spec.listsRejects() ? spec.rejecting() : spec, List.of())
                         .forEach(file -> files.merge(file.path(), file, AdmittedListing.File::or));
             }
         }
         return new AdmittedListing(List.copyOf(files.values()), snapshots);
+    }
+
+    /**
+     * One folder can fail a whole search, which is then halved until that folder is found. A filter may still rule it out.
+     *
+     * @param within none for all folders
+     */
+    private List<AdmittedListing.File> filesOf(SourceSpec spec, List<String> within) {
+        try {
+            keepToFolders(spec, Optional.of(within).filter(some -> !some.isEmpty()), List.of());
+            return allFilesOf(spec);
+        } catch (ReckonException e) {
+            if (e.kind().isTransient() || keyFoldersOf(spec).isEmpty()) {
+                throw e;
+            }
+            List<String> parts = within;
+            if (within.size() < 2) {
+                String folder = within.isEmpty() ? Glob.allOf(spec).getFirst().prefix() : within.getFirst();
+                Store.Level level = shared.levelOf(input, spec, folder);
+                parts = level.folders();
+                if (!within.isEmpty() && level.inner().isEmpty() && level.failure() == null) {
+                    return Stream.ofNullable(level.file()).map(AdmittedListing.File::ofUnlistedFolder).toList();
+                }
+            }
+            int half = parts.size() / 2;
+            List<AdmittedListing.File> found = Stream.of(parts.subList(0, half), parts.subList(half, parts.size()))
+                    .filter(some -> !some.isEmpty())
+                    .flatMap(some -> filesOf(spec, List.copyOf(some)).stream())
+                    .toList();
+            if (parts.isEmpty() || (within.isEmpty() && found.isEmpty())) {
+                throw e;
+            }
+            return found;
+        }
     }
 
     /** A file that cannot be read is let pass only in a folder that a filter may still rule out. */
