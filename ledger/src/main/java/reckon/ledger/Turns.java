@@ -1,6 +1,5 @@
 package reckon.ledger;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.ledger.Run.State;
 import reckon.plan.Lists;
 import reckon.plan.Priority;

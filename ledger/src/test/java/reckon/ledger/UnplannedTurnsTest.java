@@ -8,8 +8,8 @@ import static reckon.plan.Priority.HIGH;
 import static reckon.plan.Priority.LOW;
 import static reckon.plan.Priority.NORMAL;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

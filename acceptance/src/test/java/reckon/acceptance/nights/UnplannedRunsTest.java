@@ -3,11 +3,9 @@ package reckon.acceptance.nights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -16,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.Wait;
@@ -114,7 +114,8 @@ class UnplannedRunsTest {
             office.write("fees/day=" + day + "/a.parquet", FEE);
         }
         Files.createSymbolicLink(office.input.resolve("fees/day=1/b.parquet"), Path.of("archived"));
-        Path unfinished = office.write("fees/day=" + written + "/part-0-tid-77-c000.parquet", "SELECT 2::BIGINT AS id, 70 AS fee");
+        Path unfinished = office.write(
+                "fees/day=" + written + "/part-0-tid-77-c000.parquet", "SELECT 2::BIGINT AS id, 70 AS fee");
         Files.createFile(unfinished.resolveSibling("_started_77"));
 
         JsonNode reader = behindTheFirstNight(FEES, () -> {});

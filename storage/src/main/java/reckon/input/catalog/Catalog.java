@@ -2,8 +2,6 @@ package reckon.input.catalog;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
-import reckon.input.store.Store;
-import java.util.stream.Stream;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Database;
 import reckon.input.Parallel;
@@ -35,6 +34,7 @@ import reckon.input.site.Layout;
 import reckon.input.site.Machines;
 import reckon.input.site.RemoteSite;
 import reckon.input.store.Glob;
+import reckon.input.store.Store;
 import reckon.input.table.TableSource;
 import reckon.input.table.Tables;
 import reckon.plan.Expr;
@@ -152,7 +152,9 @@ public final class Catalog implements AutoCloseable {
                 Store.Level level = shared.levelOf(input, spec, folder);
                 parts = level.folders();
                 if (!within.isEmpty() && level.inner().isEmpty() && level.failure() == null) {
-                    return Stream.ofNullable(level.file()).map(AdmittedListing.File::ofUnlistedFolder).toList();
+                    return Stream.ofNullable(level.file())
+                            .map(AdmittedListing.File::ofUnlistedFolder)
+                            .toList();
                 }
             }
             int half = parts.size() / 2;
