@@ -49,3 +49,5 @@ The remaining leads were tried on real processes of 0.14.0, with only the fix of
 | A full warehouse is called full workers' disks | The error says that it is either, and names the warehouse's file that could not be written. |
 | A drained worker leaves scratch behind | One that held 2.8 MB of blocks exited with 0, and left only its empty lock file. |
 | `dismissDrained` ignores pending runs, and an heir ignores zones | Both were fixed earlier, with tests in the simulator (`DrainTest`, `ZonesTest`). Neither was tried on real processes. |
+
+On a3156e58, all 18 scripts of known bugs held at their first try.
