@@ -12,3 +12,4 @@
 - **Still open.** Examples prove a change, and never its absence. `second(now()) = 17`, a rank by `hash(id, now())` and a later element of an unnested list pass, and so does a range of seconds that holds none of the three, such as 10 to 20.
   Refusing whatever reads the clock would refuse the run's day and a rank by age. `IndexUpkeepTest.aKeyOfTheInstantPassesIfNoMadeUpRowShowsIt` is expected to fail.
 - **Not tried.** A sound key that shares a column with `now()` or `uuid()` is still refused. `Lineage` ignores which rows there are, and judging `uuid()` by examples would weaken a check that is exact today.
+- **Checked by** another tester (a model), for whom 34 such keys were refused and 36 sound ones passed. `max(now(), 1)` and `histogram(now())` still pass, since no argument can be cast to their result.

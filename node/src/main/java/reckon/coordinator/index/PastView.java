@@ -39,11 +39,19 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
         List<String> pinned = account.map(RunAccount::covers).orElse(List.of());
         PublishedRuns atItsCommit = builder.admission().visibleRuns().upTo(run);
         List<PublishedPath> paths = run.profile().paths();
+        // It last started after the latest run with which it takes turns, and so saw all that was committed before
+        // that.
+        long turnBefore = atItsCommit.all().stream()
+                .filter(other -> !other.key().equals(run.key()) && takeTurns(run, other))
+                .mapToLong(other -> other.profile().use().turn())
+                .max()
+                .orElse(0);
         List<Run> meanwhile = Lists.filter(
                 atItsCommit.all(),
                 other -> !other.key().equals(run.key())
                         && atItsCommit.wouldChange(other, paths)
                         && !takeTurns(run, other)
+                        && other.profile().use().turn() >= turnBefore
                         && !pinned.contains(other.key())
                         && endMillisOf(other) >= run.admittedAtMillis());
         PublishedRuns then = atItsCommit.only(other -> !meanwhile.contains(other) || !wentFirst(run, other, pinned));
@@ -95,7 +103,8 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
     private static boolean wentFirst(Run reader, Run writer, List<String> pinned) {
         return pinned.stream().anyMatch(key -> key.equals(writer.profile().replaces()))
                 || reader.terms().priority().isAbove(writer.terms().priority())
-                || reader.admittedAtMillis() < writer.admittedAtMillis();
+                || (reader.terms().priority() == writer.terms().priority()
+                        && reader.admittedAtMillis() < writer.admittedAtMillis());
     }
 
     boolean knowsItsClock() {
