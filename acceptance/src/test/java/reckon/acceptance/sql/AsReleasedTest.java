@@ -363,6 +363,8 @@ class AsReleasedTest {
             FROM (SELECT (SELECT stddev(i::DOUBLE) FROM 't/*.parquet' WHERE i < 3)) s(m) | 1.0
             UNPIVOT (FROM total(2)) ON COLUMNS(*)                                | sum(2),6
             UNPIVOT (FROM middle(1) t(m)) ON COLUMNS(*)                          | m,2.0
+            SELECT count(DISTINCT s) FROM middle(1) s                            | 1
+            SELECT (max(s)).t FROM (SELECT 'a' AS t, * FROM middle(1)) s         | a
             UNPIVOT (FROM above(0)) ON COLUMNS(*)                                | d,2.0
             UNPIVOT (SELECT "one more"(1)) ON COLUMNS(*)                         | "one more"(1),2
             """)
@@ -376,6 +378,7 @@ class AsReleasedTest {
             strings = {
                 "UNPIVOT (FROM middle(1)) ON COLUMNS(*)",
                 "SELECT to_json(s) FROM middle(1) s",
+                "SELECT s::VARCHAR AS t FROM middle(1) s",
                 "UNPIVOT (SELECT stddev(coalesce(*COLUMNS('x'))) FROM v) ON COLUMNS(*)"
             })
     void aNameThatCannotBeKeptIsNotPublished(String query, @TempDir Path out) {

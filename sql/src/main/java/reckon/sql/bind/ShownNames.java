@@ -10,7 +10,7 @@ import reckon.sql.dialect.BuiltIns;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Refuses a statement that makes a value or a field of a rewritten formula's name, as {@code UNPIVOT} and {@code to_json} do.
+ * Refuses a statement that makes a value of a rewritten formula's name, as {@code UNPIVOT} and {@code to_json} do.
  * It is for the columns that {@link reckon.sql.script.GeneratedNames} cannot name.
  */
 public final class ShownNames {
@@ -30,11 +30,23 @@ public final class ShownNames {
         if (!rewritten.isEmpty()
                 && !Checks.isReport(plan)
                 && nodes.stream()
-                        .anyMatch(node -> rewritten.contains(Nodes.text(node, "value"))
-                                || rewritten.contains(Nodes.text(node, "first")))) {
+                        .anyMatch(node ->
+                                rewritten.contains(Nodes.text(node, "value")) || spellsField(node, rewritten))) {
             throw new Refusal("the statement shows the generated name of a column whose formula Reckon rewrites, in a"
                     + " macro or with *COLUMNS; give that column an alias");
         }
+    }
+
+    /** A row that is only compared, counted or taken apart shows no name. */
+    private static boolean spellsField(JsonNode node, Set<String> names) {
+        return (Nodes.type(node).equals("OPERATOR_CAST") || Nodes.function(node).contains("json"))
+                && !hasField(node, names)
+                && Nodes.list(node, "children").stream().anyMatch(operand -> hasField(operand, names));
+    }
+
+    private static boolean hasField(JsonNode formula, Set<String> names) {
+        return Nodes.all(formula.path("return_type")).stream()
+                .anyMatch(field -> names.contains(Nodes.text(field, "first")));
     }
 
     private static boolean isRewritten(String name) {
