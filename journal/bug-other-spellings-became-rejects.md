@@ -21,3 +21,5 @@
 **Tests.** `CsvDoubtsTest.onlyAFormatMakesARejectOfADateInAnotherSpelling` and the three below it. `CsvChecksTest.randomDamageIsFoundWithItsLine` damages a date to `04-01-27`, and so now declares its spellings.
 
 **Cost.** One stray `04.01.27` or `12,50` stops a night that used to pass, until the option is given. `$5`, `(45.10)` and a month without a day stay rejects.
+
+**What stays.** An independent tester (a model) found that `04JAN27:10:15:00` is still a reject, since its year is taken for an hour. So is a date behind a fraction of a second.

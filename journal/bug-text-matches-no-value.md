@@ -12,3 +12,5 @@
 To refuse its `TRY_CAST` would stop pipelines that do as the manual says, and cast such a column.
 
 **Tests.** `KnownInputIssuesTest.postgresFlagsAreNotComparedWithTrueAsText`, and `aColumnThatStaysTextLosesNoRow`, which is expected to fail.
+
+Another tester (a model) found that `'1'`, `'yes'` and `'T'` still match no flag. That is open.
