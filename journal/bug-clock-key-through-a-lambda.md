@@ -13,3 +13,4 @@
   Refusing whatever reads the clock would refuse the run's day and a rank by age. `IndexUpkeepTest.aKeyOfTheInstantPassesIfNoMadeUpRowShowsIt` is expected to fail.
 - **Not tried.** A sound key that shares a column with `now()` or `uuid()` is still refused. `Lineage` ignores which rows there are, and judging `uuid()` by examples would weaken a check that is exact today.
 - **Checked by** another tester (a model), for whom 34 such keys were refused and 36 sound ones passed. `max(now(), 1)` and `histogram(now())` still pass, since no argument can be cast to their result.
+  A third tester (a model) billed twice with `id || current_time`, as in 0.14.0. Its cause was not looked into, and it has no test.

@@ -9,3 +9,4 @@
 - **Cost.** Such a night's keys are computed four times if its SQL reads the clock anywhere. That also holds for a newer night whose record is lost.
 - **Options that lost.** Refusing every filter or order that reads the clock would refuse `WHERE due < now()`. Computing all instants in one pipeline fails, since no macro can be defined twice.
 - **Limit.** Three instants are a sample. One row that is picked among n passes with a chance of 1 in n squared.
+- **A flaky test.** Its first version failed 3 of 11 repeats. It deleted the first record of a run that it found, which could be the adoption's own.

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
@@ -125,7 +124,7 @@ class RebuiltClaimsTest {
             adoptTuesday(cluster, sample + index, "--unverified").expect(0);
 
             // Now nothing tells its release, as for a night of 0.9.0.
-            Files.delete(accountIn(cluster.warehouse()));
+            deleteAccountsIn(cluster.warehouse());
             assertThat(adoptTuesday(cluster, sample + index, "--unverified")
                             .expect(2)
                             .err())
@@ -243,11 +242,12 @@ class RebuiltClaimsTest {
         return Uncheck.get(() -> new LocalCluster(cluster.dir()).client(Duration.ofMinutes(1)));
     }
 
-    private static Path accountIn(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder)) {
-            return files.filter(file -> file.getFileName().toString().startsWith("account-"))
-                    .findFirst()
-                    .orElseThrow();
+    /** An adoption's own run has one too. */
+    private static void deleteAccountsIn(Path warehouse) throws IOException {
+        try (var accounts = Files.newDirectoryStream(warehouse.resolve(".reckon"), "account-*.bin")) {
+            for (Path account : accounts) {
+                Files.deleteIfExists(account);
+            }
         }
     }
 
