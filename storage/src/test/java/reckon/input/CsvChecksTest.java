@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,6 +39,9 @@ import reckon.plan.Type;
 /** Damage that must not pass, wherever it is and whatever the pipeline reads. */
 class CsvChecksTest extends InputFixture {
     private static final String COLUMNS = "{id: 'INT', note: 'TEXT', amount: 'DECIMAL(9,2)', day: 'DATE'}";
+
+    /** Damage that some format would read, and so fails a run without one. Each has a twin that none reads. */
+    private static final Map<String, String> RESPELT_DATES = Map.of("04-01-27", "34-13-27", "1970-01-02 03:00", "1970-02-30 03:00");
 
     private record NotTwo(Column column, boolean isFixed) implements RowFilter {
         @Override
@@ -228,6 +232,7 @@ class CsvChecksTest extends InputFixture {
             StringBuilder text = new StringBuilder(String.join(delimiter, "id", "note", "amount", "day") + end);
             List<String> rows = new ArrayList<>();
             List<String> badLines = new ArrayList<>();
+            List<String> respeltLines = new ArrayList<>();
             int records = seed % 20 == 0 ? 40_000 : 12;
             for (int id = 0, line = 2; id < records; id++, line++) {
                 String note = List.of("it's", "'t Zand", "c:\\", "x" + delimiter + "y", "\"5\"", "a" + end + "b")
@@ -240,39 +245,43 @@ class CsvChecksTest extends InputFixture {
                 if (bad) {
                     damage(fields, random);
                     badLines.add(Integer.toString(line));
+                    if (RESPELT_DATES.containsKey(fields.getLast())) {
+                        respeltLines.add(Integer.toString(line));
+                    }
                 } else {
                     rows.add(id + ", " + note + ", " + (id * 100L + 25) + ", 1");
                     line += note.contains(end) ? 1 : 0;
                 }
                 text.append(String.join(delimiter, fields)).append(end);
             }
-            input.write(
-                    "a.csv",
-                    random.nextInt(4) == 0
-                            ? gzip(text.toString())
-                            : text.toString().getBytes(UTF_8));
+            boolean packed = random.nextInt(4) == 0;
+            input.write("a.csv", packed ? gzip(text.toString()) : text.toString().getBytes(UTF_8));
             assertThat(catchThrowable(() -> input.scan(input.pin("a.csv", "columns", COLUMNS), "note")))
                     .as("seed %d", seed)
                     .hasMessageFindingMatch("^a.csv: line (" + String.join("|", badLines) + "):");
-            String[] options = {
-                "columns",
-                COLUMNS,
-                "store_rejects",
-                "true",
-                "dateformat",
-                "'%Y-%m-%d'",
-                "decimal_separator",
-                "'.'",
-                "thousands",
-                "''"
-            };
-            Input.assertSameRows(input.scan(input.pin("a.csv", options)), rows);
-            Source rejects = input.pin(
-                    "a.csv",
-                    Stream.concat(Stream.of(options), Stream.of(SourceSpec.REJECTS, "true"))
-                            .toArray(String[]::new));
-            assertThat(input.scan(rejects, "line")).as("seed %d", seed).isEqualTo(badLines);
+            assertRejects(seed, rows, badLines, "dateformat", "'%Y-%m-%d'");
+            assertRejects(seed, rows, badLines, "dateformat", "'%Y-%m-%d'", "decimal_separator", "'.'", "thousands", "''");
+            if (!respeltLines.isEmpty()) {
+                assertThat(catchThrowable(() -> input.scan(input.pin("a.csv", "columns", COLUMNS, "store_rejects", "true"))))
+                        .as("seed %d", seed)
+                        .hasMessageFindingMatch("^a.csv: line (" + String.join("|", respeltLines) + "):.*without dateformat");
+                String impossible = text.toString();
+                for (var date : RESPELT_DATES.entrySet()) {
+                    impossible = impossible.replace(date.getKey(), date.getValue());
+                }
+                input.write("a.csv", packed ? gzip(impossible) : impossible.getBytes(UTF_8));
+            }
+            assertRejects(seed, rows, badLines);
         }
+    }
+
+    private void assertRejects(int seed, List<String> rows, List<String> badLines, String... given) {
+        List<String> options = new ArrayList<>(List.of("columns", COLUMNS, "store_rejects", "true"));
+        options.addAll(List.of(given));
+        Input.assertSameRows(input.scan(input.pin("a.csv", options.toArray(String[]::new))), rows);
+        options.addAll(List.of(SourceSpec.REJECTS, "true"));
+        Source rejects = input.pin("a.csv", options.toArray(String[]::new));
+        assertThat(input.scan(rejects, "line")).as("seed %d", seed).isEqualTo(badLines);
     }
 
     @ParameterizedTest
