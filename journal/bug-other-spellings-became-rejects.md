@@ -18,8 +18,10 @@
 
 **Wrong guess.** The first version also doubted `1.255` in a `DECIMAL(9,2)` beside `7.50`, since other options read it as 1,255. Two older tests caught that. A number in its file's own spelling is judged by its type alone.
 
-**Tests.** `CsvDoubtsTest.onlyAFormatMakesARejectOfADateInAnotherSpelling` and the three below it. `CsvChecksTest.randomDamageIsFoundWithItsLine` damages a date to `04-01-27`, and so now declares its spellings.
+**Tests.** `CsvDoubtsTest.onlyAFormatMakesARejectOfADateInAnotherSpelling` and the three below it.
+`CsvChecksTest.randomDamageIsFoundWithItsLine` damages a date to `04-01-27`, which now fails a run without a format. It was first changed to declare all spellings, and a reviewer (a model) found that it then never saw the defaults.
+It keeps its seeds and files, and asks for the exact rows and rejects with `dateformat` alone, with all options, and with none. For the last, such a date must fail by its line, and is then swapped for an impossible one.
 
 **Cost.** One stray `04.01.27` or `12,50` stops a night that used to pass, until the option is given. `$5`, `(45.10)` and a month without a day stay rejects.
 
-**What stays.** An independent tester (a model) found that `04JAN27:10:15:00` is still a reject, since its year is taken for an hour. So is a date behind a fraction of a second.
+Some timestamps [were still rejects](bug-clock-hides-the-day.md) after this fix.

@@ -41,7 +41,8 @@ class CsvChecksTest extends InputFixture {
     private static final String COLUMNS = "{id: 'INT', note: 'TEXT', amount: 'DECIMAL(9,2)', day: 'DATE'}";
 
     /** Damage that some format would read, and so fails a run without one. Each has a twin that none reads. */
-    private static final Map<String, String> RESPELT_DATES = Map.of("04-01-27", "34-13-27", "1970-01-02 03:00", "1970-02-30 03:00");
+    private static final Map<String, String> RESPELT_DATES =
+            Map.of("04-01-27", "34-13-27", "1970-01-02 03:00", "1970-02-30 03:00");
 
     private record NotTwo(Column column, boolean isFixed) implements RowFilter {
         @Override
@@ -255,16 +256,20 @@ class CsvChecksTest extends InputFixture {
                 text.append(String.join(delimiter, fields)).append(end);
             }
             boolean packed = random.nextInt(4) == 0;
-            input.write("a.csv", packed ? gzip(text.toString()) : text.toString().getBytes(UTF_8));
+            input.write(
+                    "a.csv", packed ? gzip(text.toString()) : text.toString().getBytes(UTF_8));
             assertThat(catchThrowable(() -> input.scan(input.pin("a.csv", "columns", COLUMNS), "note")))
                     .as("seed %d", seed)
                     .hasMessageFindingMatch("^a.csv: line (" + String.join("|", badLines) + "):");
             assertRejects(seed, rows, badLines, "dateformat", "'%Y-%m-%d'");
-            assertRejects(seed, rows, badLines, "dateformat", "'%Y-%m-%d'", "decimal_separator", "'.'", "thousands", "''");
+            assertRejects(
+                    seed, rows, badLines, "dateformat", "'%Y-%m-%d'", "decimal_separator", "'.'", "thousands", "''");
             if (!respeltLines.isEmpty()) {
-                assertThat(catchThrowable(() -> input.scan(input.pin("a.csv", "columns", COLUMNS, "store_rejects", "true"))))
+                assertThat(catchThrowable(
+                                () -> input.scan(input.pin("a.csv", "columns", COLUMNS, "store_rejects", "true"))))
                         .as("seed %d", seed)
-                        .hasMessageFindingMatch("^a.csv: line (" + String.join("|", respeltLines) + "):.*without dateformat");
+                        .hasMessageFindingMatch(
+                                "^a.csv: line (" + String.join("|", respeltLines) + "):.*without dateformat");
                 String impossible = text.toString();
                 for (var date : RESPELT_DATES.entrySet()) {
                     impossible = impossible.replace(date.getKey(), date.getValue());

@@ -3,6 +3,7 @@ package reckon.input.text;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -12,43 +13,58 @@ import reckon.plan.Type;
 final class OtherSpellings {
     private static final List<String> THOUSANDS = List.of("", ".", ",", "'", "\u2019", " ", "\u00a0", "\u202f");
 
-    private static final Pattern CLOCK = Pattern.compile("(?<!\\d)\\d\\d?(:\\d\\d){1,2}");
+    /** Reckon's own spellings, in which the places of the day and the clock are known. */
+    private static final Pattern USUAL = Pattern.compile(
+            "(?<day>\\d{4}[-/]\\d\\d?[-/]\\d\\d?(?!\\d)|\\d\\d?[-./]\\d\\d?[-./]\\d{4}(?!\\d))([ T]+(?<clock>\\d\\d?(:\\d\\d){1,2}))?");
+
     private static final Pattern VALID_CLOCK = Pattern.compile("([01]?\\d|2[0-4]):[0-5]\\d(:([0-5]\\d|60))?");
 
     /** As 20270104, or a count of days or seconds. Zeros or nines alone stand for no date. */
-    private static final Pattern COMPACT = Pattern.compile("(?!(0+|9+)\\b)(\\d{6}|\\d{5}([.,]\\d+)?$)");
+    private static final Pattern COMPACT = Pattern.compile("(?<!\\d)(?!(0+|9+)\\b)(\\d{6}|^\\d{5}([.,]\\d+)?$)");
 
-    /** A day and a year, with a word of any language before or between them. */
-    private static final Pattern NAMED_MONTH =
-            Pattern.compile("(?=(\\D*+\\d++)?\\D*\\p{L}{3})\\D*+(DAY\\D++YEAR|YEAR\\D++DAY)(?!\\d)"
-                    .replace("DAY", "(0?[1-9]|[12]\\d|3[01])")
-                    .replace("YEAR", "(\\d\\d){1,2}"));
-
-    private static final Pattern THREE_NUMBERS = Pattern.compile("\\D*+(\\d{1,4})\\D++(\\d\\d?)\\D++(\\d{1,4})(?!\\d)");
+    private static final Pattern NUMBER = Pattern.compile("\\d+");
+    private static final Pattern WORD = Pattern.compile("\\p{L}{3}");
 
     private OtherSpellings() {}
 
+    /**
+     * Whether a real day can be read anywhere in it. What stands around that day is not judged, since nothing tells a clock
+     * from a year in an unknown spelling, as in 04JAN27:10:15:00.
+     */
     static boolean mayBeDate(String text) {
-        Matcher clock = CLOCK.matcher(text);
-        if (clock.find() && !VALID_CLOCK.matcher(clock.group()).matches()) {
-            return false;
+        String bare = text.strip();
+        Matcher usual = USUAL.matcher(bare);
+        if (usual.lookingAt()) {
+            String clock = usual.group("clock");
+            return hasDay(usual.group("day"))
+                    && (clock == null || VALID_CLOCK.matcher(clock).matches());
         }
-        String day = clock.replaceFirst(" ").strip();
-        Matcher numbers = THREE_NUMBERS.matcher(day);
-        return COMPACT.matcher(day).lookingAt()
-                || NAMED_MONTH.matcher(day).lookingAt()
-                || (numbers.lookingAt()
-                        && (isDay(numbers.group(1), numbers.group(2), numbers.group(3))
-                                || isDay(numbers.group(3), numbers.group(2), numbers.group(1))
-                                || isDay(numbers.group(3), numbers.group(1), numbers.group(2))));
+        return !VALID_CLOCK.matcher(bare).matches() && (COMPACT.matcher(bare).find() || hasDay(bare));
+    }
+
+    /** Three numbers in a row, or a day and a year beside a word, which may be a month in any language. */
+    private static boolean hasDay(String text) {
+        List<String> numbers =
+                NUMBER.matcher(text).results().map(MatchResult::group).toList();
+        for (int i = 2; i < numbers.size(); i++) {
+            String first = numbers.get(i - 2);
+            String middle = numbers.get(i - 1);
+            String last = numbers.get(i);
+            if (isDay(first, middle, last) || isDay(last, middle, first) || isDay(last, first, middle)) {
+                return true;
+            }
+        }
+        return numbers.size() > 1
+                && WORD.matcher(text).find()
+                && numbers.stream().anyMatch(day -> isDay("2000", "1", day))
+                && numbers.stream().anyMatch(year -> isDay(year, "1", "1"));
     }
 
     private static boolean isDay(String year, String month, String day) {
-        int number = Integer.parseInt(month);
-        return year.length() % 2 == 0
-                && number >= 1
-                && number <= 12
-                && YearMonth.of(Integer.parseInt(year), number).isValidDay(Integer.parseInt(day));
+        return (year.length() == 2 || year.length() == 4)
+                && month.matches("0?[1-9]|1[0-2]")
+                && day.length() <= 2
+                && YearMonth.of(Integer.parseInt(year), Integer.parseInt(month)).isValidDay(Integer.parseInt(day));
     }
 
     /** An option, other than the given ones, that a spelling needs in which the text fits the type. */
