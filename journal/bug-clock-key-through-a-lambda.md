@@ -9,8 +9,9 @@
   A wrong position in `Lineage` would refuse sound nights. So a patched build followed every column of some 600 bindings of the SQL tests, and compared each reference's type with its value's. It showed one omission, a PIVOT of over 20 values.
 - **Cost.** A pipeline whose indexed table reads the clock is bound four times, and not three.
 - **Wrong guess.** A comprehension with `IF` dropped the made-up element, so a filtered list also counts as the whole list.
-- **Still open.** Examples prove a change, and never its absence. `second(now()) = 17`, a rank by `hash(id, now())` and a later element of an unnested list pass, and so does a range of seconds that holds none of the three, such as 10 to 20.
-  Refusing whatever reads the clock would refuse the run's day and a rank by age. `IndexUpkeepTest.aKeyOfTheInstantPassesIfNoMadeUpRowShowsIt` is expected to fail.
+- **Left open then.** Examples prove a change, and never its absence. `second(now()) = 17`, a rank by `hash(id, now())` and a later element of an unnested list pass, and so does a range of seconds that holds none of the three, such as 10 to 20.
+  Refusing whatever reads the clock would refuse the run's day and a rank by age.
 - **Not tried.** A sound key that shares a column with `now()` or `uuid()` is still refused. `Lineage` ignores which rows there are, and judging `uuid()` by examples would weaken a check that is exact today.
 - **Checked by** another tester (a model), for whom 34 such keys were refused and 36 sound ones passed. `max(now(), 1)` and `histogram(now())` still pass, since no argument can be cast to their result.
-  A third tester (a model) billed twice with `id || current_time`, as in 0.14.0. Its cause was not looked into, and it has no test.
+  A third tester (a model) billed twice with `id || current_time`, as in 0.14.0.
+- **Later.** [A check by structure](bug-clock-key-between-the-instants.md) replaced `Formulas` and the three instants before the release, and refuses all of these.

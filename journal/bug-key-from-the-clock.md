@@ -13,4 +13,4 @@
   DuckDB evaluates itself. For that reason no list of functions can work: `id || strftime(now(), '%S')` arrives as `id || '07'`. Instants at the two ends of
   an hour would refuse the hour of `now() - INTERVAL 30 MINUTE`, so the two lie within five minutes. The third version first followed only a window's first
   argument, and a tester billed twice with `lead(began, 1, now())`.
-- **Later.** Lambdas and statements that run whole were [mended in 0.15.0](bug-clock-key-through-a-lambda.md), which also changed the instants.
+- **Later.** Lambdas and statements that run whole were [mended](bug-clock-key-through-a-lambda.md), and then 0.15.0 [replaced the examples](bug-clock-key-between-the-instants.md).

@@ -279,6 +279,88 @@ class IndexTest {
         assertThat(bind(onQuery(query), "UTC").indexes()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a || current_time AS k FROM billed",
+                "SELECT a || try(second(now()) = 17) AS k FROM billed",
+                "SELECT row_number() OVER (ORDER BY hash(a || (second(now()) = 17))) AS k FROM billed",
+                "SELECT row_number() OVER (ORDER BY hash(a, now())) AS k FROM billed, range(day(now()))",
+                "SELECT a || (second(now()) = 17) AS k FROM billed",
+                "SELECT a || (second(now()) BETWEEN 10 AND 20) AS k FROM billed",
+                "SELECT a || (minute(now()) = 47) AS k FROM billed",
+                "SELECT a || (millisecond(now()) % 1000 = 500) AS k FROM billed",
+                "SELECT a || (second(now()) IN (SELECT a FROM billed)) AS k FROM billed",
+                "SELECT a || histogram(now())::VARCHAR AS k FROM billed GROUP BY a",
+                "SELECT a || max(now(), 1)[1] AS k FROM billed GROUP BY a",
+                "SELECT a || count(*) FILTER (second(now()) = 17) AS k FROM billed GROUP BY a",
+                "SELECT string_agg(a, ',' ORDER BY hash(a, now())) AS k FROM billed",
+                "SELECT string_agg(a, now()::VARCHAR) AS k FROM billed",
+                "SELECT arg_max(a, hash(a, now())) AS k FROM billed",
+                "SELECT row_number() OVER (ORDER BY hash(a, now())) AS k FROM billed",
+                "SELECT row_number() OVER (PARTITION BY (a + epoch_ms(now())) % 7 ORDER BY a) AS k FROM billed",
+                "SELECT row_number() OVER () AS k FROM (FROM billed ORDER BY hash(a, now()))",
+                "SELECT lag(a, second(now())) OVER (ORDER BY a) AS k FROM billed",
+                "SELECT sum(a) OVER (ORDER BY a ROWS second(now()) PRECEDING) AS k FROM billed",
+                "SELECT unnest([a::VARCHAR, a || now()]) AS k FROM billed",
+                "SELECT left(now()::VARCHAR, a) AS k FROM billed",
+                "SELECT (a + second(now())) // 100 AS k FROM billed",
+                "SELECT least(to_timestamp(a), now()) AS k FROM billed",
+                "SELECT least(date_diff('second', to_timestamp(a), now()), 3600) AS k FROM billed",
+                "SELECT coalesce(t, now()) AS k FROM billed LEFT JOIN (SELECT 1 AS a, to_timestamp(0) AS t) USING (a)",
+                "SELECT coalesce(([to_timestamp(0)])[a], now()) AS k FROM billed",
+                "SELECT strptime(a::VARCHAR, '%Y' || year(now())) || now()::VARCHAR AS k FROM billed",
+                "SELECT k FROM (SELECT least(to_timestamp(a), now()) AS k FROM billed) WHERE k <= now()",
+                "SELECT k FROM (SELECT now() - to_days(a) AS k FROM billed) WHERE k < now()",
+                "SELECT k FROM (SELECT coalesce(to_timestamp(a), now()) AS k, a FROM billed) WHERE k < greatest(to_timestamp(a), now())",
+                "FROM range(second(now()), 100) r(k)",
+                "FROM unnest([now()]) r(k)",
+                "WITH RECURSIVE r(k, x, y, t) AS (SELECT a::VARCHAR, '', '', now()::VARCHAR FROM billed UNION SELECT x, y, t, t FROM r) FROM r",
+                "WITH RECURSIVE r(n, k) AS (SELECT 1, to_timestamp(a) FROM billed UNION SELECT n + 1, CASE WHEN n = 50 THEN now() ELSE k END FROM r WHERE n < 60) FROM r",
+                "WITH RECURSIVE r(k) AS (SELECT to_timestamp(a) FROM billed UNION SELECT least(k + INTERVAL 1 MONTH, now()) FROM r WHERE k < now()) FROM r"
+            })
+    void aKeyIsRefusedThoughFewInstantsOrRowsWouldShowThatItChanges(String query) {
+        assertThatThrownBy(() -> bind(onQuery(query), "UTC")).hasMessageContaining("the instant of the run");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH RECURSIVE r(k, stop) AS (SELECT to_timestamp(a), least(to_timestamp(a) + INTERVAL 1 MONTH, now()) FROM billed UNION ALL SELECT stop, least(stop + INTERVAL 1 MONTH, now()) FROM r WHERE stop < now()) FROM r",
+                "WITH RECURSIVE r(k, stop, until) AS (SELECT make_timestamp(a), least(make_timestamp(a + 9), localtimestamp), least(make_timestamp(a + 99), localtimestamp) FROM billed UNION ALL SELECT stop, least(stop + INTERVAL 1 MONTH, until), until FROM r WHERE k IS NOT NULL AND until > stop) FROM r",
+                "WITH RECURSIVE r(k, stop) AS (SELECT to_timestamp(a), now() FROM billed UNION ALL SELECT k + INTERVAL 1 MONTH, least(k + INTERVAL 2 MONTH, now()) FROM r WHERE k < least(stop, now())) FROM r",
+                "WITH RECURSIVE r(t) AS (SELECT to_timestamp(a) FROM billed UNION SELECT least(t + INTERVAL 1 MONTH, now()) FROM r WHERE t < now()) SELECT strftime(t, '%Y-%m') AS k FROM r",
+                "SELECT row_number() OVER (ORDER BY now() - to_timestamp(a)) AS k FROM billed",
+                "SELECT row_number() OVER (PARTITION BY md5(now()::VARCHAR) ORDER BY coalesce(to_timestamp(a), now())) AS k FROM billed",
+                "SELECT a AS k FROM billed QUALIFY row_number() OVER (ORDER BY hash(a, now())) <= 5",
+                "SELECT row_number() OVER (ORDER BY a) AS k FROM (FROM billed ORDER BY hash(a, now()) LIMIT 5)",
+                "SELECT a || count(*) FILTER (to_timestamp(a) BETWEEN now() - INTERVAL 1 DAY AND now()) AS k FROM billed GROUP BY a",
+                "SELECT a || floor(epoch(now() - to_timestamp(a)) / 86400) AS k FROM billed",
+                "SELECT a || try(coalesce(to_timestamp(a), now())::DATE) AS k FROM billed",
+                "SELECT a || row_number() OVER (ORDER BY now() - t) AS k FROM billed, range(today()::TIMESTAMPTZ, now(), INTERVAL 1 HOUR) r(t)",
+                "SELECT a || year(age(now(), to_timestamp(a))) AS k FROM billed",
+                "SELECT a || (now() - to_days(a))::DATE AS k FROM billed",
+                "SELECT a || (localtime > make_time(a, 0, 0)) AS k FROM billed",
+                "SELECT a || (a::VARCHAR < strftime(now(), '%Y-%m-%d %H:%M:%S')) AS k FROM billed",
+                "SELECT a || left(current_time::VARCHAR, 2) AS k FROM billed",
+                "SELECT a || time_bucket(INTERVAL 5 MINUTE, now()) AS k FROM billed",
+                "SELECT a || left((SELECT now())::VARCHAR, (SELECT 10)) AS k FROM billed",
+                "SELECT a || CASE WHEN now() - to_timestamp(a) > INTERVAL 30 DAY THEN 'second' WHEN a > 1 AND to_timestamp(a) < now() THEN 'first' END AS k FROM billed",
+                "SELECT (CASE WHEN a > 1 THEN now() ELSE to_timestamp(a) END)::DATE AS k FROM billed",
+                "SELECT coalesce(getvariable('day')::TIMESTAMPTZ, to_timestamp(a), now()) AS k FROM billed",
+                "SELECT unnest(generate_series(to_timestamp(a), now(), INTERVAL 1 MONTH)) AS k FROM billed",
+                "SELECT strftime(t, '%Y-%m') AS k FROM unnest([now(), now() - INTERVAL 1 MONTH]) r(t)",
+                "SELECT a || k AS k FROM billed, range(day(now())) r(k)",
+                "SELECT a || '-' AS k, strptime(a::VARCHAR, '%Y' || year(now())), now() FROM billed",
+                "SELECT s[1] AS k FROM (SELECT row(a, now()) AS s FROM billed) LIMIT 1",
+                "SELECT s.id AS k FROM (SELECT unnest([{'id': a, 'at': now()}, {'id': a::BIGINT, 'at': NULL}]) AS s FROM billed)"
+            })
+    void theClockMayReachAKeyAsAPeriodOrABound(String query) {
+        for (String zone : List.of("UTC", "Asia/Kathmandu")) {
+            assertThat(bind(onQuery(query), zone).indexes()).hasSize(1);
+        }
+    }
+
     @Test
     void aVariableStaysAKeyBesideAFormulaOfTheClockWithItsValue() {
         String query = "SELECT getvariable('day')::TIMESTAMPTZ AS k, greatest(now(), k) AS until";

@@ -388,13 +388,29 @@ class IndexUpkeepTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id || (second(now()) = 17)", "row_number() OVER (ORDER BY hash(id, now()))"})
-    void aKeyOfTheInstantPassesIfNoMadeUpRowShowsIt(String key) {
+    @ValueSource(
+            strings = {
+                "id || current_time",
+                "id || (second(now()) = 17)",
+                "row_number() OVER (ORDER BY hash(id, now()))"
+            })
+    void aKeyOfTheInstantIsRefusedThoughItSeldomShows(String key) {
         String sql = "CREATE TABLE $own_billed AS SELECT " + key + " AS id FROM 'in.parquet';" + INDEX;
-        String error = office.submit("first", sql).path("error").asString("");
-        ExpectedToFail.because(
-                "it is computed for single rows at three instants",
-                () -> assertThat(error).contains("the instant of the run"));
+        assertThat(office.refusal("first", sql)).contains("the instant of the run");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id || date_trunc(unit, now()) AS id FROM 'in.parquet', 'units.parquet'",
+                "SELECT id || range AS id FROM 'in.parquet', range(60) WHERE range = second(now())"
+            })
+    void aKeyOfTheInstantPassesIfTheInputGivesItsUnitOrTheClockChoosesItsRow(String query) {
+        office.write("units.parquet", "SELECT 'second' AS unit");
+        String error = office.submit("first", "CREATE TABLE $own_billed AS " + query + ";" + INDEX)
+                .path("error")
+                .asString("");
+        ExpectedToFail.because("the check sees no rows", () -> assertThat(error).contains("the instant of the run"));
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package reckon.sql.bind;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
@@ -25,8 +25,7 @@ import reckon.sql.Session;
 import reckon.sql.SideSessions;
 import reckon.sql.dialect.Clock;
 import reckon.sql.index.ClaimedKeys;
-import reckon.sql.index.InstantKeys;
-import reckon.sql.index.Lineage;
+import reckon.sql.index.clock.InstantKeys;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
@@ -174,26 +173,21 @@ public final class Binder {
             if (indexes.isEmpty()) {
                 return;
             }
-            List<Lineage> bound =
-                    Lists.map(InstantKeys.instantsNear(settings.admitted()), now -> bindAt(now, plain, side));
-            for (Definition index : indexes) {
-                try {
-                    InstantKeys.refuseIfChanging(index, bound, plain);
-                } catch (Refusal refusal) {
-                    throw refusal.in(fileName, index.line());
-                }
-            }
-        }
-
-        private Lineage bindAt(Instant now, Session plain, SideSessions side) {
-            var then = new BindSettings(settings.variables(), now, settings.timeZone(), settings.histories());
-            return plain.withStrictDatabase(settings.timeZone(), session -> {
+            plain.withStrictDatabase(settings.timeZone(), session -> {
                 StatementBinder binder = new StatementBinder(
-                        session, plain, then, sources, definitions, side, rel -> Rebinding.bind(plain, rel));
-                Lineage lineage = binder.keepLineage();
-                Lists.filter(definitions, definition -> definition.kind() != Definition.Kind.INDEX)
-                        .forEach(definition -> bind(binder, definition, fileName, reached));
-                return lineage;
+                        session, plain, settings, sources, definitions, side, rel -> Rebinding.bind(plain, rel));
+                InstantKeys keys = binder.followTheClock(indexes.stream()
+                        .flatMap(index -> neededBy(index.key(), definitions).stream())
+                        .map(Definition::key)
+                        .collect(Collectors.toSet()));
+                for (Definition definition : definitions) {
+                    if (definition.kind() != Definition.Kind.INDEX) {
+                        bind(binder::bind, definition, fileName, reached);
+                    } else if (indexes.contains(definition)) {
+                        bind(keys::refuseIfChanging, definition, fileName, reached);
+                    }
+                }
+                return keys;
             });
         }
 
@@ -205,17 +199,17 @@ public final class Binder {
                 LookAhead ahead = new LookAhead(session, definitions, settings.variables());
                 foresee.accept(ahead.sources());
                 ahead.parse(side);
-                definitions.forEach(definition -> bind(binder, definition, fileName, reached));
+                definitions.forEach(definition -> bind(binder::bind, definition, fileName, reached));
                 return binder.pipeline(claimed);
             });
         }
     }
 
-    private static void bind(StatementBinder binder, Definition definition, String fileName, IntConsumer reached) {
+    private static void bind(Consumer<Definition> binder, Definition definition, String fileName, IntConsumer reached) {
         reached.accept(definition.line());
         PlanningThread.checkpoint();
         try {
-            binder.bind(definition);
+            binder.accept(definition);
         } catch (Refusal refusal) {
             throw refusal.in(fileName, definition.line());
         } catch (ReckonException e) {

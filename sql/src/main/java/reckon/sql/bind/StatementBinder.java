@@ -3,8 +3,11 @@ package reckon.sql.bind;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
 import reckon.plan.Lists;
@@ -30,7 +33,7 @@ import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.dialect.WindowDraws;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.index.KeyOrigins;
-import reckon.sql.index.Lineage;
+import reckon.sql.index.clock.InstantKeys;
 import reckon.sql.lower.Constants;
 import reckon.sql.lower.ExprReader;
 import reckon.sql.lower.Relation;
@@ -63,6 +66,7 @@ final class StatementBinder {
     private final Mends mends;
     private final StatementSteps accepted;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
+    private BiConsumer<Definition, Supplier<JsonNode>> watcher = (_, _) -> {};
 
     StatementBinder(
             Session session,
@@ -166,11 +170,15 @@ final class StatementBinder {
                 key -> read.origins().get(read.columns().indexOf(key)));
     }
 
-    /** It follows the statements that are bound from now on. */
-    Lineage keepLineage() {
-        Lineage lineage = new Lineage(context);
-        accepted.showPlansTo(lineage::add);
-        return lineage;
+    /** It is shown the statements with these names that are bound from now on. */
+    InstantKeys followTheClock(Set<String> wanted) {
+        InstantKeys keys = new InstantKeys(context, session, plain);
+        watcher = (statement, planner) -> {
+            if (wanted.contains(statement.key())) {
+                keys.follow(statement, planner);
+            }
+        };
+        return keys;
     }
 
     /** What we have written ourselves has none of the forms that are refused or mended. */
@@ -243,7 +251,7 @@ final class StatementBinder {
     private void bindAsItIs(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
         Restrictions.checkPlan(plan);
         casts.check(definition.select(definition.body().text(sources)));
-
+        watcher.accept(definition, () -> plan(definition, definition.body().text(sources)));
         accepted.take(definition, sources, plan);
     }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -46,8 +45,6 @@ final class StatementSteps {
     /** The views that call {@code error}, themselves or through another view. */
     private final Set<String> raisingViews = new HashSet<>();
 
-    private BiConsumer<String, JsonNode> watcher = (_, _) -> {};
-
     StatementSteps(
             Context context,
             Tables tables,
@@ -66,11 +63,6 @@ final class StatementSteps {
         this.steps = context.steps();
     }
 
-    /** @param watcher gets the name and the plan of each statement that later ones may read */
-    void showPlansTo(BiConsumer<String, JsonNode> watcher) {
-        this.watcher = watcher;
-    }
-
     void take(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
         names.noteReads(definition, plan);
         if (definition.kind() == Definition.Kind.TABLE) {
@@ -82,7 +74,6 @@ final class StatementSteps {
         Steps.Shared result = translate(definition, sources, plan);
         if (names.mayBeRead(definition)) {
             tables.define(definition.name(), columns, () -> steps.read(result));
-            watcher.accept(definition.name(), plan);
         }
         reachErrors(definition, plan, result);
     }

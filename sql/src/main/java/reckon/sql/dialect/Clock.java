@@ -36,6 +36,7 @@ public record Clock(Instant admitted) {
             Map.entry("current_localtime", Kind.TIME),
             Map.entry("current_time", Kind.TIMETZ),
             Map.entry("get_current_time", Kind.TIMETZ));
+    private static final String INSTANT = "\"reckon instant\"()";
     private static final Set<String> KEYWORDS =
             Set.of("current_timestamp", "current_date", "current_time", "localtimestamp", "localtime");
 
@@ -59,11 +60,21 @@ public record Clock(Instant admitted) {
 
     /** These hide DuckDB's functions, since it would bind {@code current_date - 1} to a constant from its own clock. */
     public List<String> macros() {
-        return new TreeMap<>(FUNCTIONS)
-                .entrySet().stream()
-                        .map(function -> "CREATE TEMP MACRO " + Sql.identifier(function.getKey()) + "() AS "
-                                + SqlWriter.expression(as(function.getValue()), 0))
-                        .toList();
+        Expr instant = new Expr.Template(List.of(INSTANT), List.of(), Type.of(Kind.TIMESTAMPTZ));
+        List<String> macros = new ArrayList<>(List.of(setTo(sql())));
+        new TreeMap<>(FUNCTIONS)
+                .forEach((name, kind) -> macros.add("CREATE TEMP MACRO " + Sql.identifier(name) + "() AS "
+                        + SqlWriter.expression(as(instant, kind), 0)));
+        return macros;
+    }
+
+    /** The statement that gives all {@link #macros} another instant. */
+    public static String setTo(String instant) {
+        return "CREATE OR REPLACE TEMP MACRO " + INSTANT + " AS " + instant;
+    }
+
+    public String sql() {
+        return SqlWriter.expression(as(Kind.TIMESTAMPTZ), 0);
     }
 
     /** The value of a function without arguments, if it reads the clock. */
@@ -72,10 +83,15 @@ public record Clock(Instant admitted) {
     }
 
     public Expr as(Kind kind) {
-        if (kind == Kind.TIMESTAMPTZ) {
-            return new Expr.Cast(new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(kind), false);
-        }
-        return new Expr.Cast(as(kind == Kind.TIME ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ), Type.of(kind), false);
+        return as(
+                new Expr.Cast(new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(Kind.TIMESTAMPTZ), false),
+                kind);
+    }
+
+    private static Expr as(Expr instant, Kind kind) {
+        return kind == Kind.TIMESTAMPTZ
+                ? instant
+                : new Expr.Cast(kind == Kind.TIME ? as(instant, Kind.TIMESTAMP) : instant, Type.of(kind), false);
     }
 
     /** Whether it has a call that {@link #edits} cannot replace. */
@@ -96,8 +112,7 @@ public record Clock(Instant admitted) {
                 edits.add(new Fragment.Edit(index, called ? index + 2 : index, SqlWriter.expression(value.get(), 0)));
             } else if (query.callAt(index).equals("ago") && !query.at(index - 1).is(".")) {
                 int closing = query.closing(index + 1);
-                String now = SqlWriter.expression(as(Kind.TIMESTAMPTZ), 0);
-                edits.add(new Fragment.Edit(index, index + 1, "(" + now + " - CAST("));
+                edits.add(new Fragment.Edit(index, index + 1, "(" + sql() + " - CAST("));
                 edits.add(new Fragment.Edit(closing, closing, " AS INTERVAL))"));
             }
         }

@@ -95,13 +95,13 @@ public final class KeyOrigins {
 
     private static void refuse(List<Column> keys, Set<Column> unsteady, String origin) {
         for (Column key : Lists.filter(keys, unsteady::contains)) {
-            throw unsteady(key.name(), origin);
+            throw new Refusal(unsteady(key.name(), origin));
         }
     }
 
-    static Refusal unsteady(String key, String origin) {
-        return new Refusal("the column " + key + " is computed from " + origin + ", so a second"
-                + " bill would have another key; index what is billed, such as an id of the input");
+    public static String unsteady(String key, String origin) {
+        return "the column " + key + " is computed from " + origin + ", so a second"
+                + " bill would have another key; index what is billed, such as an id of the input";
     }
 
     /** Null if it is for the workers to compute them, or to say what is wrong with them. */
