@@ -6,4 +6,4 @@
 - **Fix.** `DeclaredOrder` adds the others, in the engine and the reference. Like any column that a file lacks, they are NULL with `union_by_name`, and an error if they are read without it.
 - **Cost.** A star over a reader that declares a column which the table never had now meets that column, as it did on the first night.
 - **Tests.** `ColumnOrderTest.aDeclaredColumnIsThereBeforeAnyNightHasIt`, `ReferenceRunTest.aDeclaredColumnThatNoRunHasIsNullOrAnError`.
-- **What stays.** Another tester (a model) found that a stored type wins over the declared one, so a published bare `NULL` makes `'0040'` a number. No fix was tried.
+- **Later.** Another tester (a model) found that [a bare `NULL` kept its stored type](bug-published-null-is-an-integer.md).

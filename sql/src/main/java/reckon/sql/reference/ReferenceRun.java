@@ -1,5 +1,6 @@
 package reckon.sql.reference;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -183,12 +184,15 @@ public record ReferenceRun(
                 + ")";
         if (declared != null) {
             List<String> stored = columnsOf(session, "FROM " + call);
-            List<String> names = DeclaredOrder.of(stored, name -> name, columnsOf(session, shape));
+            List<String> wanted = columnsOf(session, shape);
             String union = options.getOrDefault("union_by_name", "false");
-            call = "(SELECT "
-                    + Sql.commas(
-                            names, name -> stored.contains(name) ? Sql.identifier(name) : missing(name, shape, union))
-                    + " FROM " + call + ")";
+            String files = call;
+            Function<String, String> item = name -> !stored.contains(name)
+                    ? missing(name, shape, union)
+                    : wanted.stream().anyMatch(name::equalsIgnoreCase) && isBareNull(session, name, files)
+                            ? missing(name, shape, "true")
+                            : Sql.identifier(name);
+            call = "(SELECT " + Sql.commas(DeclaredOrder.of(stored, name -> name, wanted), item) + " FROM " + call + ")";
         }
         if (!hasFilename) {
             return call;
@@ -196,6 +200,12 @@ public record ReferenceRun(
         String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
         return "(SELECT * REPLACE (" + prefix + " || " + column + "[length(" + Sql.literal(root) + ") + 1:] AS "
                 + column + ") FROM " + call + ")";
+    }
+
+    private static boolean isBareNull(Session session, String name, String files) {
+        return !session.column("SELECT 1 FROM %2$s HAVING typeof(first(%1$s)) = 'INTEGER' AND count(%1$s) = 0"
+                        .formatted(Sql.identifier(name), files))
+                .isEmpty();
     }
 
     /** @param shape a row of NULLs in the declared types */

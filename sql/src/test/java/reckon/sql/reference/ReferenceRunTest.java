@@ -66,6 +66,16 @@ class ReferenceRunTest {
     }
 
     @Test
+    void aBareNullIsReadAsItsReaderDeclares() {
+        run("warehouse/first", "CREATE TABLE t AS SELECT NULL AS code, 5 AS pieces");
+        Path read = run("second", """
+                CREATE TABLE t AS SELECT coalesce(code, '0040') AS code, pieces
+                FROM read_parquet('published/*/t/*.parquet', columns = {code: 'VARCHAR', pieces: 'BIGINT'})""");
+        assertThat(OutputComparison.of(run("expected", "CREATE TABLE t AS SELECT '0040' AS code, 5 AS pieces"), read))
+                .hasToString("equal: 1 table");
+    }
+
+    @Test
     void aDeclaredColumnThatNoRunHasIsNullOrAnError() {
         run("warehouse/first", "CREATE TABLE t AS SELECT 100 AS net");
         String sql =

@@ -1,5 +1,17 @@
 package reckon.input.catalog;
 
+import reckon.sql.PublishedTypes;
+import reckon.plan.Type;
+import reckon.plan.Span;
+import reckon.plan.FileOutline;
+import reckon.input.types.StoredTypes;
+import reckon.input.site.Layout;
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.Set;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +49,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
                         SharedFields.declared(spec, options),
                         List.of(),
                         Pins.dialectOf(List.of(), options, false))
-                : pin(spec, files).source();
+                : pin(spec, files, withIntegers(files)).source();
     }
 
     /** With the outline's columns, and the files of the runs that may have a passing row. */
@@ -54,14 +66,42 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         return new Pinned(new Source(spec, fields, some.files(), some.dialect()), found.examples());
     }
 
+    /** The keys of the columns in which one of the files is known to have an INTEGER that is not NULL. */
+    private static Set<String> withIntegers(List<PublishedFile> files) {
+        Set<String> keys = new HashSet<>();
+        List<FileOutline> outlines = files.stream().flatMap(file -> Stream.ofNullable(file.written().outline())).toList();
+        for (List<FileOutline> alike : Lists.grouped(outlines, FileOutline::schema)) {
+            SpanFilter.typesIn(alike.getFirst().schema()).forEach((key, type) -> {
+                if (type.equals(Type.INTEGER) && alike.stream().anyMatch(each -> Span.of(key, each.spans()).isPresent())) {
+                    keys.add(key);
+                }
+            });
+        }
+        return keys;
+    }
+
+    /** By their keys, the reader's {@code columns} as they would be stored. */
+    static Map<String, Type> declaredTypes(ReadOptions options) {
+        Map<String, Type> types = new HashMap<>();
+        options.fields("columns").forEach(field -> types.put(Layout.keyOf(field.name()), PublishedTypes.of(field.type())));
+        return types;
+    }
+
     /** @param some at least one, in the order in which they give the columns */
     Pinned pin(SourceSpec spec, List<PublishedFile> some) {
+        return pin(spec, some, Set.of());
+    }
+
+    /** @param integers the keys of the columns that are INTEGER for more than a bare NULL, whatever the reader declares */
+    private Pinned pin(SourceSpec spec, List<PublishedFile> some, Set<String> integers) {
         ReadOptions options = new ReadOptions(spec, database);
         List<PublishedFile> named = some.stream()
                 .distinct()
                 .sorted(Comparator.comparing(PublishedFile::path))
                 .toList();
-        List<Survey> surveys = surveysOf(spec, named, options);
+        Map<String, Type> declared = declaredTypes(options);
+        declared.keySet().removeAll(integers);
+        List<Survey> surveys = Lists.map(surveysOf(spec, named, options), survey -> yieldingTo(declared, survey));
         List<AgreedFile> found = AgreedFile.of(surveys, List.of());
         AgreedFile.requireReadable(found, surveys, List.of(), _ -> true);
         List<AgreedFile> files = PublishedFile.among(found, named);
@@ -82,6 +122,15 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
                         Lists.map(files, AgreedFile::file),
                         dialect),
                 Lists.filter(AgreedFile.examples(files), AgreedFile::hasRows));
+    }
+
+    private static Survey yieldingTo(Map<String, Type> declared, Survey survey) {
+        UnaryOperator<Layout.Field> yielding = field -> field.as(
+                field.name(),
+                StoredTypes.yieldingTo(declared.getOrDefault(Layout.keyOf(field.name()), field.type()), field.type()),
+                field.ids());
+        return new Survey(
+                survey.files(), Lists.map(survey.layouts(), layout -> layout.withFields(yielding)), survey.unreadable());
     }
 
     private List<Survey> surveysOf(SourceSpec spec, List<PublishedFile> files, ReadOptions options) {

@@ -78,6 +78,7 @@ final class SharedFields {
             countVoters(columns, files);
         }
         boolean toText = options.unionByName();
+        Map<String, Type> published = format == Format.PARQUET ? PublishedSources.declaredTypes(options) : Map.of();
         SequencedMap<String, Source.Field> fields = new LinkedHashMap<>();
         columns.forEach((key, column) -> fields.put(
                 key,
@@ -85,7 +86,7 @@ final class SharedFields {
                         column.name,
                         format == Format.CSV
                                 ? column.type(format, toText)
-                                : StoredTypes.shown(column.type(format, toText)),
+                                : StoredTypes.shown(StoredTypes.filled(column.type(format, toText), published.getOrDefault(key, Type.INTEGER))),
                         (long) column.bytes)));
         if (format == Format.CSV && options.has("columns")) {
             long columnBytes = fields.values().stream()

@@ -71,7 +71,7 @@ final class SpanFilter implements Predicate<TableOutline> {
         return rows.mayPass(new Batch(2, bounds));
     }
 
-    private static Map<String, Type> typesIn(String schema) {
+    static Map<String, Type> typesIn(String schema) {
         Map<String, Type> types = new HashMap<>();
         for (ParquetColumn column : OutlinedFiles.footerOf(schema).columns()) {
             if (column.flat() != null) {

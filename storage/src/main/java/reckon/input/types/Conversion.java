@@ -61,7 +61,9 @@ public final class Conversion {
     private String convert(String value, Type from, Type to) {
         if (from.equals(StoredTypes.NOTHING)) {
             leaves.next();
-            return cast("NULL", to);
+            boolean mayLose = to.kind() == Kind.BOOLEAN || to.kind() == Kind.FLOAT;
+            String changes = cast(cast(value, to), Type.BIGINT) + " <> " + value;
+            return cast(mayLose ? unless(changes, value, "is no exact " + to) : value, to);
         }
         if (from.children().isEmpty()) {
             return cast(narrowed(meant(value, leaves.next(), from), from, to), to);

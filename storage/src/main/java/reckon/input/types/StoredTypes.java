@@ -1,5 +1,6 @@
 package reckon.input.types;
 
+import java.util.function.BinaryOperator;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class StoredTypes {
 
     private static final Set<Leaf> TAKEN_FOR_LOCAL = Set.of(Leaf.INT96, Leaf.OLD_INSTANT);
 
-    /** Stands for a nested field that a file gives no type, since it is always NULL. DuckDB reads no Parquet as this type. */
+    /** Stands for a field that a file gives no type, since it is NULL as far as is known. DuckDB reads no Parquet as this type. */
     static final Type NOTHING = Type.of(Type.Kind.UHUGEINT);
 
     private StoredTypes() {}
@@ -36,10 +37,20 @@ public final class StoredTypes {
 
     /** With the other's type for each field that has none, if it has such a field. */
     public static Type filled(Type type, Type other) {
-        if (type.equals(NOTHING)) {
-            return other;
+        return merged(type, other, (own, others) -> own.equals(NOTHING) ? others : own);
+    }
+
+    /** A bare NULL is published as an INTEGER. So such a field has no type of its own, if it is declared as another. */
+    public static Type yieldingTo(Type declared, Type published) {
+        return merged(published, declared, (own, others) -> own.equals(Type.INTEGER) && !others.equals(own) ? NOTHING : own);
+    }
+
+    /** @param choice is given each leaf that has a counterpart in the other type, and that counterpart */
+    private static Type merged(Type type, Type other, BinaryOperator<Type> choice) {
+        if (type.children().isEmpty()) {
+            return choice.apply(type, other);
         }
-        if (type.children().isEmpty() || type.kind() != other.kind()) {
+        if (type.kind() != other.kind()) {
             return type;
         }
         List<Type> children = new ArrayList<>();
@@ -48,7 +59,7 @@ public final class StoredTypes {
                     ? NestedTypes.fieldKeys(other)
                             .indexOf(NestedTypes.fieldKeys(type).get(children.size()))
                     : children.size();
-            children.add(place < 0 ? child : filled(child, other.children().get(place)));
+            children.add(place < 0 ? child : merged(child, other.children().get(place), choice));
         }
         return Types.withChildren(type, List.copyOf(children));
     }
