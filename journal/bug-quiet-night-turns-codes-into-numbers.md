@@ -14,6 +14,6 @@ A run that exists takes the types of the oldest files, as far as they agree.
 
 **Test.** `FolderPruningTest.aColumnThatMayBeTextIsNotTakenForANumber`.
 
-**Cost.** Such a night needs its folders in the path, and a cast.
+**Cost.** Such a night needs a cast.
 
-**A regression that stays.** Another tester (a model) showed that a night is refused even if it casts the column, has no rows, or reads only another field. 0.14.0 ran those. The mend, to judge the column's uses, was not ready in time.
+**A regression.** The refusal was too wide, and [has been narrowed](bug-quiet-night-refused-for-nothing.md).

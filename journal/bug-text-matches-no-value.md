@@ -6,11 +6,19 @@
 
 **Cause.** Single letters counted as codes, and neither joins nor casts of a text are judged.
 
-**Fix.** A column of `t` and `f` refuses a comparison with `'true'` or `'false'`, unless the same filter or projection also looks for the letters. To detect it as BOOLEAN would change the published type of such columns.
+**First fix.** A column of `t` and `f` refused a comparison with `'true'` or `'false'`. Another tester (a model) found that `'1'`, `'yes'` and `'T'` still matched no flag.
+Joins and casts were left open, since refusing them all would stop every join by an id with one `n/a`, and every cast that the manual advises.
 
-**What stays.** The other two are open, and no fix was built. To refuse a join on a text of numbers would stop every join by an id with one `n/a`.
-To refuse its `TRY_CAST` would stop pipelines that do as the manual says, and cast such a column.
+**Fix.** The survey notes each such column's `Notation`: its words for truth values, the decimals to which it pads numbers beside a `NaN`, or the marks in its dates.
+`Mismatches` refuses an operator only where two notations meet: a constant that the column would spell otherwise, a join or a group over two notations, or a cast of dates that no cast reads.
+The refusal names the column and a line. Columns of `yes` and `no` had the same fault, and are covered too.
 
-**Tests.** `KnownInputIssuesTest.postgresFlagsAreNotComparedWithTrueAsText`, and `aColumnThatStaysTextLosesNoRow`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| Detect the types as DuckDB does | It changes published types, makes a flag of a status that is `F` all night, sums a `NaN`, and guesses the order of `01/02/27`. |
+| A longer list of words | It cannot tell `'T'` over `t`, which misses, from `'T'` over `T`, which is right. |
+| Refuse every join by such a column | Two files from one writer join rightly, as they did in 0.14.0. |
 
-Another tester (a model) found that `'1'`, `'yes'` and `'T'` still match no flag. That is open.
+**Cost.** A status that is `F` all night is refused if it is compared with `'N'` alone, and so is a join of `7.0` beside `NaN` with a text whose notation is unknown. `VARCHAR` as the declared type settles both.
+
+**Test.** `NotationsTest`, in both directions.

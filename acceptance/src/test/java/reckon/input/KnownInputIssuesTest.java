@@ -347,42 +347,6 @@ class KnownInputIssuesTest {
                 () -> assertThat(failure).isNull());
     }
 
-    @Test
-    void postgresFlagsAreNotComparedWithTrueAsText() throws IOException {
-        write("a.csv", "id,express/1,t/2,f/");
-        write("b.csv", "id,express/3,f/");
-        assertThatThrownBy(() -> checked("FROM '*.csv' WHERE express = 'true'"))
-                .hasMessageContainingAll("express", "another way");
-        for (String sound : List.of(
-                "FROM '*.csv' WHERE express = 't' ORDER BY express LIMIT 1",
-                "FROM '*.csv' WHERE express IN ('t', 'true', '1')",
-                "FROM '*.csv' WHERE express = 'true' OR express = 't'",
-                "FROM '*.csv' WHERE express::BOOLEAN = 'true'",
-                "FROM read_csv('*.csv', types = {express: 'BOOLEAN'}) WHERE express = 'true'")) {
-            assertThat(scan(checked(sound))).as(sound).isEqualTo(3);
-        }
-    }
-
-    /** DuckDB 1.5.1 types both columns, and so finds the first row. */
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '~',
-            quoteCharacter = '`',
-            value = {"JOIN 'tariffs.csv' USING (tariff)", "WHERE TRY_CAST(day AS DATE) < DATE '2027-01-01'"})
-    void aColumnThatStaysTextLosesNoRow(String rest, @TempDir Path folder) throws IOException {
-        try (InProcess engine = new InProcess(folder)) {
-            Path input = Files.createDirectories(engine.input());
-            Files.writeString(
-                    input.resolve("a.csv"), "id,tariff,day\n1,7.0,12/31/26\n2,8.0,01/14/27\n3,NaN,01/15/27\n");
-            Files.writeString(input.resolve("tariffs.csv"), "tariff,price\n7,10\n8,20\nNaN,0\n");
-            var run = engine.run("CREATE TABLE t AS SELECT id FROM 'a.csv' " + rest, InProcess.OPTIONS);
-            List<String> ids = RunningCluster.rows("FROM '" + run.output() + "/t/*.parquet'");
-            ExpectedToFail.because(
-                    "joins and TRY_CAST take a text as it is",
-                    () -> assertThat(ids).contains("1"));
-        }
-    }
-
     /** The first source of a query, as admission leaves it. */
     private Source checked(String query) {
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {

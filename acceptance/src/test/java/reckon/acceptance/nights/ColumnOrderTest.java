@@ -48,14 +48,17 @@ class ColumnOrderTest {
 
     @Test
     void aBareNullIsReadAsItsReaderDeclares() {
-        office.publish("night-1", "CREATE TABLE lines AS SELECT NULL AS code, NULL AS fee, NULL AS due, NULL AS paid, NULL AS tags, {zip: NULL} AS place, 5 AS pieces");
+        office.publish(
+                "night-1",
+                "CREATE TABLE lines AS SELECT NULL AS code, NULL AS fee, NULL AS due, NULL AS paid, NULL AS tags, {zip: NULL} AS place, 5 AS pieces");
         String report = """
                 CREATE TABLE shown AS SELECT concat_ws(' ', coalesce(code, '0040'), coalesce(fee, '1.50'), coalesce(due, '2027-01-04'),
                     coalesce(paid, 'yes'), coalesce(tags[1], '01'), coalesce(place.zip, '01067'), typeof(pieces))
                 FROM read_parquet('published/$own-night-*/lines/*.parquet', columns = {code: 'VARCHAR', fee: 'DECIMAL(9,2)', due: 'DATE',
                     paid: 'BOOLEAN', tags: 'VARCHAR[]', place: 'STRUCT(zip VARCHAR)', pieces: 'BIGINT'})""";
         String defaults = "0040 1.50 2027-01-04 true 01 01067 INTEGER";
-        assertThat(RunningCluster.table(office.publish("first", report), "shown")).containsExactly(defaults);
+        assertThat(RunningCluster.table(office.publish("first", report), "shown"))
+                .containsExactly(defaults);
         office.publish("night-2", """
                 CREATE TABLE lines AS SELECT '007' AS code, 2.25::DECIMAL(9,2) AS fee, DATE '2027-02-02' AS due, false AS paid,
                     ['02'] AS tags, {zip: '04109'} AS place, 6 AS pieces""");
@@ -67,9 +70,11 @@ class ColumnOrderTest {
     void olderIntegersAreKeptBesideANightOfNulls() {
         office.publish("night-1", "CREATE TABLE lines AS SELECT 5 AS pieces");
         office.publish("night-2", "CREATE TABLE lines AS SELECT NULL AS pieces");
-        String report = "CREATE TABLE shown AS SELECT max(pieces)::INT FROM read_parquet('published/$own-night-*/lines/*.parquet', columns = {pieces: '%s'})";
+        String report =
+                "CREATE TABLE shown AS SELECT max(pieces)::INT FROM read_parquet('published/$own-night-*/lines/*.parquet', columns = {pieces: '%s'})";
         for (String type : List.of("BIGINT", "VARCHAR", "DOUBLE")) {
-            assertThat(RunningCluster.table(office.publish(type, report.formatted(type)), "shown")).containsExactly("5");
+            assertThat(RunningCluster.table(office.publish(type, report.formatted(type)), "shown"))
+                    .containsExactly("5");
         }
     }
 

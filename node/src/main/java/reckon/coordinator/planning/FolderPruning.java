@@ -63,8 +63,20 @@ public final class FolderPruning {
 
     /** @param pin gives a source from the catalog */
     public Pipeline bind(Binding binding, Function<SourceSpec, Source> pin) {
+        catalog.lendTo(sql);
         FolderBindings bindings = new FolderBindings(binding, pin);
         List<Source> examples = fittingExamples(binding, pin, bindings);
+        try {
+            return boundFrom(examples, pin, bindings);
+        } catch (ReckonException e) {
+            if (e.kind().isTransient() || !catalog.stopLending()) {
+                throw e;
+            }
+            return boundFrom(examples, pin, bindings);
+        }
+    }
+
+    private Pipeline boundFrom(List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings) {
         Pipeline bound = bindings.on(settled(examples, pin, bindings));
         return typesUnnamedKeys(bound)
                 ? bindings.on(settled(Lists.map(keyed, each -> pin.apply(each.spec())), pin, bindings))

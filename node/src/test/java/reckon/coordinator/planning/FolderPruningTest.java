@@ -36,6 +36,7 @@ class FolderPruningTest {
 
     private List<String> earlier = List.of();
     private boolean countsFiles;
+    private boolean checksUses;
     private List<Source> firstPlan = List.of();
 
     @BeforeEach
@@ -213,6 +214,7 @@ class FolderPruningTest {
         String query = "SELECT %s FROM read_parquet('e/n/*/*.parquet') WHERE p = %d";
         Source admitted = pinned(query.formatted("upper(promo)", 2));
 
+        checksUses = true;
         write("n/p=0", "late", "1::BIGINT AS id, NULL::DOUBLE AS promo");
         write("n/p=3", "holiday", "1::BIGINT AS id, 'a' AS promo LIMIT 0");
         assertThatThrownBy(() -> pinned(query.formatted("coalesce(promo, '0040')", 2)))
@@ -221,6 +223,67 @@ class FolderPruningTest {
         assertThat(namesIn(pinned(query.formatted("upper(promo)", 3)))).isEqualTo("holiday");
         earlier = List.of("e/n/p=2/quiet.parquet");
         assertThat(pinned(query.formatted("upper(promo)", 2))).isEqualTo(admitted);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            false | SELECT coalesce(code::VARCHAR, '0040'), code::DATE, code::DECIMAL(9, 2) FROM v
+            false | SELECT *, coalesce(code, 0), coalesce(code, 1.5), concat(code, '0040') FROM v WHERE code IS NULL OR code = '10'
+            false | SELECT code, count(code), sum(code) FROM v GROUP BY code
+            false | SELECT coalesce(code, '0040') FROM (SELECT code FROM v UNION ALL SELECT '0040')
+            true  | SELECT coalesce(code, '0040')::VARCHAR FROM v
+            true  | SELECT CASE WHEN id > 3 THEN '0040' ELSE code END FROM v
+            true  | SELECT coalesce(max(code), '0040') FROM v
+            true  | SELECT lag(code, 1, '0040') OVER (ORDER BY id) FROM v
+            true  | SELECT [code, '0040'] FROM v
+            true  | SELECT coalesce(code, '0000') FROM v WHERE id > 0
+            true  | SELECT list_transform([code], lambda each: coalesce(each, '0040')) FROM v
+            true  | SELECT coalesce((SELECT min(code) FROM v), '0040')
+            true  | SELECT coalesce(code, '0040') FROM (FROM v UNION ALL FROM v)
+            true  | SELECT id FROM v WHERE coalesce(code, '0040')::VARCHAR = '0040'
+            """)
+    void foldersThatDisagreeRefuseOnlyATextThatWouldBecomeANumber(boolean isRefused, String query)
+            throws IOException, SQLException {
+        deliverQuietNightBesideTextAndDouble();
+        String sql =
+                "CREATE VIEW v AS SELECT id, promo AS code FROM read_parquet('e/n/*/*.parquet') WHERE p = 2; CREATE TABLE t AS "
+                        + query;
+        if (isRefused) {
+            assertThatThrownBy(() -> pinnedBy(sql)).hasMessageContainingAll("promo", "has no type");
+            earlier = List.of("e/n/p=2/quiet.parquet");
+        }
+        assertThat(namesIn(pinnedBy(sql))).isEqualTo("quiet");
+    }
+
+    @Test
+    void aRunThatWasLentNoTypeIsRepeatedAndPlannedAgainWithoutOne() throws IOException, SQLException {
+        deliverQuietNightBesideTextAndDouble();
+        String query = "SELECT %s FROM read_parquet('e/n/*/*.parquet') WHERE p = 2";
+        Source admitted = pinned(query.formatted("promo + 1"));
+        earlier = List.of("e/n/p=2/quiet.parquet");
+        assertThat(pinned(query.formatted("promo + 1"))).isEqualTo(admitted);
+        firstPlan = List.of(admitted);
+        assertThat(pinned(query.formatted("promo"))).isEqualTo(admitted);
+    }
+
+    @Test
+    void aDoubtDoesNotRefuseARunThatExists() throws IOException {
+        checksUses = true;
+        Files.writeString(input.resolve("a.csv"), "id,express\n1,t\n2,f\n");
+        String query = "FROM 'a.csv' WHERE express = 'true'";
+        assertThatThrownBy(() -> pinned(query)).hasMessageContaining("another way");
+        earlier = List.of("a.csv");
+        assertThat(namesIn(pinned(query))).isEqualTo("a.csv");
+    }
+
+    private void deliverQuietNightBesideTextAndDouble() throws IOException, SQLException {
+        checksUses = true;
+        write("n/p=1", "old", "1::BIGINT AS id, '0010' AS promo");
+        Files.setLastModifiedTime(input.resolve("e/n/p=1/old.parquet"), FileTime.fromMillis(1_000));
+        write("n/p=0", "late", "1::BIGINT AS id, NULL::DOUBLE AS promo");
+        Files.copy(
+                Path.of("src/test/resources/untyped-promo.parquet"),
+                Files.createDirectories(input.resolve("e/n/p=2")).resolve("quiet.parquet"));
     }
 
     @ParameterizedTest
@@ -369,8 +432,9 @@ class FolderPruningTest {
                 Catalog catalog = Catalog.shared(site, input.toString(), "")) {
             catalog.recall(() -> earlier);
             catalog.keepKeyTypes(firstPlan);
-            return new FolderPruning(catalog, sql, "UTC", countsFiles)
-                    .bind((foresee, sources) -> Binder.bind("p", sql, settings, foresee, sources), catalog::pin)
+            var bound = new FolderPruning(catalog, sql, "UTC", countsFiles)
+                    .bind((foresee, sources) -> Binder.bind("p", sql, settings, foresee, sources), catalog::pin);
+            return (checksUses ? catalog.check(bound, bound.sources()) : bound)
                     .sources()
                     .getFirst();
         }

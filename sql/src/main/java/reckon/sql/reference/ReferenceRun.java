@@ -1,6 +1,5 @@
 package reckon.sql.reference;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +192,8 @@ public record ReferenceRun(
                     : wanted.stream().anyMatch(name::equalsIgnoreCase) && isBareNull(session, name, files)
                             ? missing(name, shape, "true")
                             : Sql.identifier(name);
-            call = "(SELECT " + Sql.commas(DeclaredOrder.of(stored, name -> name, wanted), item) + " FROM " + call + ")";
+            call = "(SELECT " + Sql.commas(DeclaredOrder.of(stored, name -> name, wanted), item) + " FROM " + call
+                    + ")";
         }
         if (!hasFilename) {
             return call;

@@ -7,12 +7,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.sql.bind.Restrictions;
 
 /** What the text of a pipeline that binds says, apart from its layout. */
 public final class Wording {
+    private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?0*(\\d+)(\\.\\d*)?\\s*");
+
     private Wording() {}
 
     /** Its words, names, strings and symbols as they are written, without comments and spaces. */
@@ -27,6 +31,20 @@ public final class Wording {
         return tokens(sql).stream()
                 .map(token -> token.replace("\"", "").toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
+    }
+
+    /** The whole numbers that it writes, and never inside a text such as '0040'. They have no sign. */
+    public static Set<String> bareNumbers(String sql) {
+        Set<String> bare = new HashSet<>();
+        Set<String> quoted = new HashSet<>();
+        for (Token token : Lexer.tokens(sql)) {
+            Matcher number = NUMBER.matcher(token.text());
+            if (number.matches()) {
+                (token.kind() == Token.Kind.STRING ? quoted : bare).add(number.group(1));
+            }
+        }
+        bare.removeAll(quoted);
+        return bare;
     }
 
     /** By name in lower case. A variable that only an unread view or an uncalled macro mentions is not read. */

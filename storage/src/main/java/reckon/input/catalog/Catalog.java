@@ -45,6 +45,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
+import reckon.sql.script.Wording;
 import reckon.warehouse.Warehouse;
 
 /** Pins the input of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
@@ -60,6 +61,9 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, Map<String, Type>> keyTypes = new ConcurrentHashMap<>();
     private final Map<SourceSpec, Map<String, Set<String>>> keyValues = new ConcurrentHashMap<>();
     private final Map<SourceSpec, LentTypes> lent = new HashMap<>();
+    private final Map<SourceSpec, List<Source.Field>> firstFields = new ConcurrentHashMap<>();
+    private boolean lends = true;
+    private String sql = "";
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
@@ -190,11 +194,12 @@ public final class Catalog implements AutoCloseable {
         admittedPaths = first.paths();
     }
 
-    /** Takes the types of the folders' keys from a run's first plan, so that a later folder has no say in them. */
+    /** Takes the types of the folders' keys, and those that were lent, from a run's first plan, so that a later folder has no say in them. */
     public void keepKeyTypes(List<Source> first) {
         for (Source source : Lists.filter(
                 first, any -> KeyFolders.mayHave(any.spec()) && !any.files().isEmpty())) {
             keyTypes.put(source.spec(), keyTypesOf(source.spec()).detectedIn(source));
+            firstFields.put(source.spec(), source.fields());
         }
     }
 
@@ -320,13 +325,28 @@ public final class Catalog implements AutoCloseable {
      */
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
-        if (some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
+        if (lends && some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
             lent.put(
                     spec,
-                    new LentTypes(Lists.map(read, Layout::keyOf), () -> surveyOfAllFolders(spec), this::runExists));
+                    new LentTypes(
+                            Lists.map(read, Layout::keyOf),
+                            firstFields.getOrDefault(spec, List.of()),
+                            () -> surveyOfAllFolders(spec),
+                            this::runExists));
         }
         some.ifPresentOrElse(chosen -> folders.put(spec, chosen), () -> folders.remove(spec));
         pinned.remove(spec);
+    }
+
+    /** Tells the pipeline for which types may be lent. */
+    public synchronized void lendTo(String pipeline) {
+        sql = pipeline;
+    }
+
+    /** A run that exists may have been lent no type at its admission. Returns whether to choose its folders again without any. */
+    public synchronized boolean stopLending() {
+        lends = lent.values().stream().noneMatch(LentTypes::wasAsked) || !runExists();
+        return !lends;
     }
 
     /** Has the source pinned anew, with keys whose types also hold these values. */
@@ -416,7 +436,21 @@ public final class Catalog implements AutoCloseable {
                     examples.getOrDefault(source.spec(), List.of()),
                     Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
         }
-        return doubts.check(pipeline, read);
+        try {
+            for (int index = 0; index < read.size(); index++) {
+                LentTypes types = lent.get(read.get(index).spec());
+                if (types != null) {
+                    types.refuseIn(pipeline, Wording.bareNumbers(sql), index);
+                }
+            }
+            doubts.refuseIn(pipeline);
+        } catch (ReckonException e) {
+            // A run that exists was admitted, if by a release with fewer doubts, and its repeat must be answered.
+            if (!runExists()) {
+                throw e;
+            }
+        }
+        return doubts.withSpellings(pipeline, read);
     }
 
     /**
@@ -489,9 +523,7 @@ public final class Catalog implements AutoCloseable {
 
         List<Source.Field> fields = SharedFields.of(
                 spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
-        // A run that exists has passed this check, and no folder without a row of its own may fail it now.
-        boolean exists = !others.isEmpty() && runExists();
-        doubts.noteKeys(spec, exists ? Map.of() : HivePartitions.numbersAsText(keyed, others, partitions, options));
+        doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);

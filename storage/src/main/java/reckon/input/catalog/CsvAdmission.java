@@ -4,18 +4,23 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
 import reckon.input.csv.TextReason.Content;
 import reckon.input.csv.Unsampled;
 import reckon.input.site.CsvVoters;
 import reckon.input.site.Layout;
+import reckon.input.text.Notation;
 import reckon.input.text.TypeDetection;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -78,15 +83,41 @@ final class CsvAdmission {
     /** Codes in one file show what the column is. Words alone are strays if another file has only numbers. */
     private static Optional<TextReason> reasonOf(List<Layout.Field> votes) {
         boolean typed = votes.stream().anyMatch(vote -> !vote.type().equals(Type.VARCHAR));
-        List<Content> ranks = List.of(
-                Content.CODES, Content.FLAGS, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
+        List<Content> ranks =
+                List.of(Content.CODES, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
         return votes.stream()
                 .map(Layout.Field::whyText)
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingInt(reason -> ranks.indexOf(reason.content())))
-                .map(reason -> typed && reason.content() == Content.WORDS
-                        ? new TextReason(Content.VALUES, reason.fact())
-                        : reason);
+                .map(reason -> new TextReason(
+                        typed && reason.content() == Content.WORDS ? Content.VALUES : reason.content(),
+                        reason.fact(),
+                        notationsOf(votes)));
+    }
+
+    /** None if one file has other texts. The files in which Reckon found the type may write its values in their own way. */
+    private static List<Notation> notationsOf(List<Layout.Field> votes) {
+        List<List<Notation>> ofTexts = votes.stream()
+                .filter(vote -> vote.votes() > 0)
+                .flatMap(vote -> Stream.ofNullable(vote.whyText()))
+                .map(TextReason::notations)
+                .toList();
+        if (ofTexts.contains(List.<Notation>of())) {
+            return List.of();
+        }
+        Set<Notation> all = new LinkedHashSet<>();
+        ofTexts.forEach(all::addAll);
+        List<Type> types = Lists.map(votes, Layout.Field::type);
+        if (types.contains(Type.BOOLEAN)) {
+            all.add(new Notation(Notation.Kind.FLAG, "true"));
+        }
+        if (all.remove(Notation.NAN) && (types.contains(Type.BIGINT) || all.isEmpty())) {
+            all.add(
+                    types.contains(Type.DOUBLE) && all.isEmpty()
+                            ? new Notation(Notation.Kind.NUMBER, "1.0")
+                            : Notation.PLAIN_NUMBER);
+        }
+        return List.copyOf(all);
     }
 
     /** As a scan of their rows needs them. */

@@ -56,11 +56,12 @@ final class DoubtfulColumns {
             TextOrders.Doubt doubt = switch (reason.content()) {
                 case OTHER_SPELLING -> TextOrders.Doubt.OTHER_SPELLING;
                 case VALUES -> TextOrders.Doubt.NUMBERS;
-                case FLAGS -> TextOrders.Doubt.FLAGS;
-                case NOTHING, CODES, WORDS -> null;
+                case NOTHING, CODES, WORDS -> TextOrders.Doubt.NOTATION;
             };
-            if (doubt != null) {
-                misleading.put(column, new TextOrders.Reason(reason.sentence(column) + CsvHints.ADVICE, doubt));
+            if (doubt != TextOrders.Doubt.NOTATION || !reason.notations().isEmpty()) {
+                misleading.put(
+                        column,
+                        new TextOrders.Reason(reason.sentence(column) + CsvHints.ADVICE, doubt, reason.notations()));
             }
         });
         admission
@@ -70,18 +71,17 @@ final class DoubtfulColumns {
     }
 
     /** See {@link Catalog#check}. */
-    Pipeline check(Pipeline pipeline, List<Source> read) {
+    void refuseIn(Pipeline pipeline) {
         if (numbersAsText.values().stream().anyMatch(columns -> !columns.isEmpty())) {
             new TextOrders((source, column) -> Optional.ofNullable(numbersAsText
                             .getOrDefault(pipeline.sources().get(source).spec(), Map.of())
                             .get(column)))
                     .refuseIn(pipeline);
         }
-        return withSpellings(pipeline, read);
     }
 
     /** Adds the fields of {@link Spellings}. How a statement that runs whole uses a column is not known, so any may hold codes. */
-    private Pipeline withSpellings(Pipeline pipeline, List<Source> read) {
+    Pipeline withSpellings(Pipeline pipeline, List<Source> read) {
         Map<SourceSpec, Set<String>> onlyGrouped = watch(pipeline);
         boolean anyRunsWhole = pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())

@@ -3,7 +3,10 @@ package reckon.input.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,9 @@ import reckon.input.site.Layout;
 import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 
@@ -29,14 +34,29 @@ final class LentTypes {
     private final List<String> wanted;
     private final Supplier<Survey> ofAllFolders;
     private final BooleanSupplier runExists;
+    private final List<Source.Field> admitted;
+    /** By a column's key, why it was lent nothing though it may be no number. */
+    private final Map<String, String> faults = new TreeMap<>();
     /** The oldest first. */
     private @Nullable List<Lender> lenders;
 
-    /** @param wanted the keys of the columns that are worth a survey */
-    LentTypes(List<String> wanted, Supplier<Survey> ofAllFolders, BooleanSupplier runExists) {
+    /**
+     * @param wanted the keys of the columns that are worth a survey
+     * @param admitted the source's fields in the run's first plan, if it is planned again
+     */
+    LentTypes(
+            List<String> wanted,
+            List<Source.Field> admitted,
+            Supplier<Survey> ofAllFolders,
+            BooleanSupplier runExists) {
         this.wanted = wanted;
+        this.admitted = admitted;
         this.ofAllFolders = ofAllFolders;
         this.runExists = runExists;
+    }
+
+    boolean wasAsked() {
+        return lenders != null;
     }
 
     List<String> wanted() {
@@ -44,19 +64,24 @@ final class LentTypes {
     }
 
     /**
-     * None if they disagree. That is refused where it would turn texts or dates into numbers.
+     * None if they disagree.
      *
      * @param stated the type in the chosen files, if only some of its fields have none
      * @param elseInteger whether the column, or a field of it, is an INTEGER if nothing is lent
      */
     List<Lender> of(String key, Optional<Type> stated, boolean elseInteger) {
+        List<Source.Field> first =
+                Lists.filter(admitted, field -> Layout.keyOf(field.name()).equals(key));
+        if (!first.isEmpty()) {
+            return Lists.map(first, field -> new Lender("", field.name(), field.type()));
+        }
         try {
             lenders = lenders == null ? survey() : lenders;
         } catch (ReckonException e) {
-            if (elseInteger && !runExists.getAsBoolean()) {
-                throw refusal(e.kind(), key, "cannot be listed. " + e.getMessage());
-            } else if (e.kind().isTransient()) {
+            if (e.kind().isTransient()) {
                 throw e;
+            } else if (elseInteger) {
+                faults.put(key, "cannot be listed. " + e.getMessage());
             }
             return List.of();
         }
@@ -72,12 +97,12 @@ final class LentTypes {
             return List.of();
         }
         if (!runExists.getAsBoolean()) {
-            throw refusal(
-                    ReckonException.Kind.DATA,
+            faults.put(
                     key,
                     "disagree: " + Sql.commas(unlike, each -> StoredTypes.shown(each.type) + " in " + each.path) + ".");
+            return List.of();
         }
-        // They agreed when the run was admitted, so those that came since have no say.
+        // They may have agreed when the run was admitted, and those that came since have no say.
         while (!agree(Lists.map(unlike, Lender::type))) {
             unlike.removeLast();
         }
@@ -88,11 +113,16 @@ final class LentTypes {
         return types.size() < 2 || Widening.common(types, false).isPresent();
     }
 
-    private static ReckonException refusal(ReckonException.Kind kind, String column, String fault) {
-        return new ReckonException(
-                kind,
-                "The column %s has no type in the folders that pass the filter, and the others %s Name the wanted folders in the path, and cast the column."
-                        .formatted(Sql.identifier(column), fault));
+    /** Refuses a pipeline that would turn a text into a number, since a column was lent no type. */
+    void refuseIn(Pipeline pipeline, Set<String> bareNumbers, int source) {
+        faults.forEach((column, fault) -> {
+            if (UntypedUses.mayConvertText(pipeline, bareNumbers, source, column)) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "The column %s has no type in the folders that pass the filter, and the others %s A text beside it would become a number, so cast the column in a view."
+                                .formatted(Sql.identifier(column), fault));
+            }
+        });
     }
 
     /** A file that cannot be read has no say, since it may be tomorrow's. */

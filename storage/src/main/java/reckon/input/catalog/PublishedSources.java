@@ -1,33 +1,33 @@
 package reckon.input.catalog;
 
-import reckon.sql.PublishedTypes;
-import reckon.plan.Type;
-import reckon.plan.Span;
-import reckon.plan.FileOutline;
-import reckon.input.types.StoredTypes;
-import reckon.input.site.Layout;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.Set;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import reckon.input.Database;
 import reckon.input.pin.Pins;
 import reckon.input.site.InputSite;
 import reckon.input.site.InputSite.Survey;
 import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.site.Layout;
 import reckon.input.site.OutlinedFiles;
 import reckon.input.store.Store;
+import reckon.input.types.StoredTypes;
 import reckon.plan.Expr;
+import reckon.plan.FileOutline;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Span;
+import reckon.plan.Type;
+import reckon.sql.PublishedTypes;
 
 /**
  * Pins the sources that read earlier runs. Their manifests say all that planning needs, and scans check the files. Only
@@ -69,10 +69,14 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
     /** The keys of the columns in which one of the files is known to have an INTEGER that is not NULL. */
     private static Set<String> withIntegers(List<PublishedFile> files) {
         Set<String> keys = new HashSet<>();
-        List<FileOutline> outlines = files.stream().flatMap(file -> Stream.ofNullable(file.written().outline())).toList();
+        List<FileOutline> outlines = files.stream()
+                .flatMap(file -> Stream.ofNullable(file.written().outline()))
+                .toList();
         for (List<FileOutline> alike : Lists.grouped(outlines, FileOutline::schema)) {
             SpanFilter.typesIn(alike.getFirst().schema()).forEach((key, type) -> {
-                if (type.equals(Type.INTEGER) && alike.stream().anyMatch(each -> Span.of(key, each.spans()).isPresent())) {
+                if (type.equals(Type.INTEGER)
+                        && alike.stream()
+                                .anyMatch(each -> Span.of(key, each.spans()).isPresent())) {
                     keys.add(key);
                 }
             });
@@ -83,7 +87,8 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
     /** By their keys, the reader's {@code columns} as they would be stored. */
     static Map<String, Type> declaredTypes(ReadOptions options) {
         Map<String, Type> types = new HashMap<>();
-        options.fields("columns").forEach(field -> types.put(Layout.keyOf(field.name()), PublishedTypes.of(field.type())));
+        options.fields("columns")
+                .forEach(field -> types.put(Layout.keyOf(field.name()), PublishedTypes.of(field.type())));
         return types;
     }
 
@@ -130,7 +135,9 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
                 StoredTypes.yieldingTo(declared.getOrDefault(Layout.keyOf(field.name()), field.type()), field.type()),
                 field.ids());
         return new Survey(
-                survey.files(), Lists.map(survey.layouts(), layout -> layout.withFields(yielding)), survey.unreadable());
+                survey.files(),
+                Lists.map(survey.layouts(), layout -> layout.withFields(yielding)),
+                survey.unreadable());
     }
 
     private List<Survey> surveysOf(SourceSpec spec, List<PublishedFile> files, ReadOptions options) {

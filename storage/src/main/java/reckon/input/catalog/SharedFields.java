@@ -86,7 +86,8 @@ final class SharedFields {
                         column.name,
                         format == Format.CSV
                                 ? column.type(format, toText)
-                                : StoredTypes.shown(StoredTypes.filled(column.type(format, toText), published.getOrDefault(key, Type.INTEGER))),
+                                : StoredTypes.shown(StoredTypes.filled(
+                                        column.type(format, toText), published.getOrDefault(key, Type.INTEGER))),
                         (long) column.bytes)));
         if (format == Format.CSV && options.has("columns")) {
             long columnBytes = fields.values().stream()

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -13,10 +14,12 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.input.csv.TextReason;
+import reckon.input.text.Notation;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
@@ -43,13 +46,26 @@ final class TextOrders {
         NUMBERS,
         /** The same, and they are not written as SQL writes their values. */
         OTHER_SPELLING,
-        /** It is text, and holds t and f, which sort as truth values do. */
-        FLAGS,
+        /** It is text that sorts rightly, as t and f do. Only its notations matter. */
+        NOTATION,
         /** It is a number, and may hold codes such as 1.1 and 1.10. */
         CODES
     }
 
-    record Reason(String sentence, Doubt doubt) {
+    record Reason(String sentence, Doubt doubt, List<Notation> notations) {
+        Reason(String sentence, Doubt doubt) {
+            this(sentence, doubt, List.of());
+        }
+
+        Reason withNotations(List<Notation> others) {
+            return others.equals(notations) ? this : new Reason(sentence, doubt, Lists.distinct(others));
+        }
+
+        /** For a column that also has the other's values. */
+        Reason beside(Reason other) {
+            return notations.isEmpty() ? this : withNotations(Lists.join(notations, other.notations));
+        }
+
         boolean sortsWrongly() {
             return doubt == Doubt.NUMBERS || doubt == Doubt.OTHER_SPELLING;
         }
@@ -60,6 +76,7 @@ final class TextOrders {
     /** The columns of the current step that hold such numbers, and what to say of them. */
     private Map<Column, Reason> held = Map.of();
 
+    private final ConstantColumns constants = new ConstantColumns();
     private BiConsumer<Reason, String> met = (_, _) -> {};
 
     private final Set<Reason> mingled = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -112,12 +129,7 @@ final class TextOrders {
                                 .filter(reason -> reason.doubt == Doubt.OTHER_SPELLING),
                         step,
                         "compare a value with texts that spell it in another way");
-                refuse(
-                        comparedWith(rel, "true|false")
-                                .filter(reason -> reason.doubt == Doubt.FLAGS
-                                        && comparedWith(rel, "t|f").noneMatch(reason::equals)),
-                        step,
-                        "compare a value with texts that spell it in another way");
+                refuseMismatches(rel, step);
                 refuse(
                         matched(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt == Doubt.CODES),
                         step,
@@ -126,12 +138,23 @@ final class TextOrders {
         }
     }
 
-    private Stream<Reason> comparedWith(Rel rel, String words) {
-        return formulas(rel)
-                .filter(test -> (test instanceof Expr.Compare || test instanceof Expr.In)
-                        && hasText(test, text -> text.matches("(?i)" + words)))
-                .flatMap(test -> test.operands().stream())
-                .flatMap(this::reasonsOf);
+    private void refuseMismatches(Rel rel, Pipeline.Step step) {
+        if (held.values().stream().allMatch(reason -> reason.notations.isEmpty())) {
+            return;
+        }
+        Stream<Expr> keys =
+                rel instanceof Rel.Join join ? join.keys().stream().map(Rel.JoinKey::equality) : Stream.empty();
+        Mismatches found = new Mismatches(
+                Stream.concat(keys, formulas(rel)).map(constants::putInto).toList(), this::reasonsOf);
+        refuse(
+                Stream.concat(found.withConstants(), found.withOtherColumns()),
+                step,
+                "compare a value with texts that spell it in another way");
+        refuse(
+                grouped(rel).flatMap(this::reasonsOf).filter(reason -> Mismatches.differ(reason.notations.stream())),
+                step,
+                "take two spellings of one value for two values");
+        refuse(found.withCasts(), step, "cast dates in a spelling that no cast reads");
     }
 
     /** After a walk, whether that column's values may meet others than its own. */
@@ -163,6 +186,7 @@ final class TextOrders {
     }
 
     private void follow(Rel rel) {
+        constants.follow(rel);
         if (rel instanceof Rel.Scan scan) {
             scan.columns()
                     .forEach(column ->
@@ -200,8 +224,9 @@ final class TextOrders {
     }
 
     private void follow(List<Assignment> assignments) {
-        assignments.forEach(
-                each -> reasonsOf(each.value()).findFirst().ifPresent(reason -> held.put(each.column(), reason)));
+        assignments.forEach(each -> reasonsOf(each.value())
+                .reduce(Reason::beside)
+                .ifPresent(reason -> held.merge(each.column(), reason, (earlier, later) -> later.beside(earlier))));
     }
 
     private Stream<Reason> reasonsOf(Expr value) {
@@ -218,26 +243,55 @@ final class TextOrders {
         return passed.stream()
                 .flatMap(this::reasonsOf)
                 .filter(reason ->
-                        reason.doubt == Doubt.CODES ? keepsCode && !value.type().equals(Type.BOOLEAN) : text);
+                        reason.doubt == Doubt.CODES ? keepsCode && !value.type().equals(Type.BOOLEAN) : text)
+                .map(reason ->
+                        reason.notations.isEmpty() ? reason : reason.withNotations(notationsAfter(value, reason)));
+    }
+
+    /** None if the formula may spell the values anew. */
+    private List<Notation> notationsAfter(Expr value, Reason reason) {
+        String function = value instanceof Expr.Call call ? call.function() : "";
+        if (function.matches("lower|lcase|upper|ucase")) {
+            return Lists.map(
+                    reason.notations,
+                    notation -> notation.after(text ->
+                            function.startsWith("l") ? text.toLowerCase(Locale.ROOT) : text.toUpperCase(Locale.ROOT)));
+        }
+        boolean respells = value instanceof Expr.Case choice
+                ? choice.conditions().stream()
+                                .flatMap(each -> each.reads().stream())
+                                .anyMatch(held::containsKey)
+                        && choice.results().stream()
+                                .flatMap(ConstantColumns::textsIn)
+                                .findAny()
+                                .isPresent()
+                : function.matches(".*(trim|replace|translate)")
+                        && value.operands().size() > 1;
+        return respells ? List.of() : reason.notations;
     }
 
     /** The values that are told from others only as equal or not. */
     private static Stream<Expr> matched(Rel rel) {
+        Stream<Column> keys = rel instanceof Rel.Join join
+                ? join.keys().stream().flatMap(key -> Stream.of(key.left(), key.right()))
+                : Stream.empty();
+        return Stream.<Stream<? extends Expr>>of(
+                        keys.map(Column::ref),
+                        grouped(rel),
+                        formulas(rel).filter(TextOrders::testsEquality).flatMap(test -> test.operands().stream()))
+                .flatMap(values -> values);
+    }
+
+    private static Stream<Expr> grouped(Rel rel) {
         List<Column> keys = switch (rel) {
             case Rel.Aggregate aggregate -> aggregate.keys();
             case Rel.Dedup dedup -> dedup.keys();
             case Rel.Window window -> window.keys();
-            case Rel.Join join ->
-                join.keys().stream()
-                        .flatMap(key -> Stream.of(key.left(), key.right()))
-                        .toList();
             default -> List.of();
         };
-        return Stream.<Stream<? extends Expr>>of(
-                        keys.stream().map(Column::ref),
-                        calls(rel).filter(AggregateCall::distinct).flatMap(call -> call.arguments().stream()),
-                        formulas(rel).filter(TextOrders::testsEquality).flatMap(test -> test.operands().stream()))
-                .flatMap(values -> values);
+        return Stream.concat(
+                keys.stream().map(Column::ref),
+                calls(rel).filter(AggregateCall::distinct).flatMap(call -> call.arguments().stream()));
     }
 
     /** A whole number, as in {@code amount <> 0}, is no code of that kind. */

@@ -11,6 +11,7 @@ import reckon.input.csv.TextReason.Content;
 import reckon.input.site.Layout;
 import reckon.input.store.OpenFile;
 import reckon.input.text.DayOrder;
+import reckon.input.text.Notation;
 import reckon.input.text.PointDoubt;
 import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
@@ -84,7 +85,7 @@ public final class ColumnTypes {
                 .limit(Math.min(FIRST_VALUES, options.sampleRows()))
                 .toList();
         if (first.isEmpty()) {
-            TextReason empty = new TextReason(Content.NOTHING, path + " has no value in it");
+            TextReason empty = new TextReason(Content.NOTHING, path + " has no value in it", List.of());
             return new Layout.Field(column.name(), Type.VARCHAR, 0, 0, null, empty);
         }
         // Dates whose order is open are dates all the same, and a scan asks for their format.
@@ -114,7 +115,8 @@ public final class ColumnTypes {
         TextReason reason = type.equals(Type.VARCHAR)
                 ? new TextReason(
                         contentOf(all, detection, column.spelling().point()),
-                        place(detection.firstMisfit(all), position))
+                        place(detection.firstMisfit(all), position),
+                        Notation.allIn(all))
                 : null;
         List<String> fractions = type.isFloatingPoint() || type.scale() > 0
                 ? all.stream()
@@ -139,9 +141,6 @@ public final class ColumnTypes {
     }
 
     private static Content contentOf(List<String> texts, TypeDetection detection, char point) {
-        if (texts.stream().allMatch(text -> text.equalsIgnoreCase("t") || text.equalsIgnoreCase("f"))) {
-            return Content.FLAGS;
-        }
         int words = 0;
         int amounts = 0;
         int values = 0;

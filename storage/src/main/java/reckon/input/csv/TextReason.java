@@ -1,15 +1,18 @@
 package reckon.input.csv;
 
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import reckon.input.text.Notation;
 import reckon.sql.Sql;
 
 /**
  * Why a file's column was detected as text.
  *
  * @param fact such as {@code a.csv: line 3 has 'n/a'}
+ * @param notations of its values, if DuckDB would detect another type
  */
-public record TextReason(Content content, String fact) {
+public record TextReason(Content content, String fact, List<Notation> notations) {
     public static final Predicate<String> AS_IN_SQL = Pattern.compile(
                     "-?\\d+(\\.\\d+)?|\\d{4}-\\d\\d-\\d\\d([ T][\\d:.]+)?|true|false")
             .asMatchPredicate();
@@ -22,9 +25,7 @@ public record TextReason(Content content, String fact) {
         VALUES,
         NOTHING,
         CODES,
-        WORDS,
-        /** Only {@code t} and {@code f}, as PostgreSQL writes truth values. */
-        FLAGS
+        WORDS
     }
 
     public String sentence(String column) {

@@ -119,8 +119,9 @@ final class CsvSurvey {
 
     private Layout.Field withSharedReason(Layout.Field field) {
         TextReason own = field.whyText();
-        TextReason shared =
-                own == null ? null : reasons.computeIfAbsent(List.of(field.name(), own.content()), _ -> own);
+        TextReason shared = own == null
+                ? null
+                : reasons.computeIfAbsent(List.of(field.name(), own.content(), own.notations()), _ -> own);
         return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared, field.fractions());
     }
 

@@ -1,11 +1,11 @@
 package reckon.input.types;
 
-import java.util.function.BinaryOperator;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,7 +42,8 @@ public final class StoredTypes {
 
     /** A bare NULL is published as an INTEGER. So such a field has no type of its own, if it is declared as another. */
     public static Type yieldingTo(Type declared, Type published) {
-        return merged(published, declared, (own, others) -> own.equals(Type.INTEGER) && !others.equals(own) ? NOTHING : own);
+        return merged(
+                published, declared, (own, others) -> own.equals(Type.INTEGER) && !others.equals(own) ? NOTHING : own);
     }
 
     /** @param choice is given each leaf that has a counterpart in the other type, and that counterpart */
