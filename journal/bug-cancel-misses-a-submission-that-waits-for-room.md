@@ -8,4 +8,4 @@
 - **Fix.** The leader announces a submission before it answers `queue_full`, and `cancel` reports the announced ones that it has ended.
 - **Test.** `FullQueueTest`
 - **Cost.** One log entry for each ticket that meets a full queue, however often it asks. The announcement outlives a client that gives up, until the ledger forgets its ticket.
-  Until then `cancel` of that key exits with 0, and another submitter needs an operator to cancel under it.
+  Until then `cancel` of that key exits with 0. That also [barred another submitter's cancellation](bug-abandoned-submission-bars-a-cancellation.md), which is mended.

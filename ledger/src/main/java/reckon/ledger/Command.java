@@ -188,11 +188,20 @@ public sealed interface Command {
      *
      * @param tickets of the key's submissions that are still being planned, beside those that are announced
      * @param ticket names the wish, so that its repeat ends nothing more
+     * @param onlyOf the submitter whose run and announced submissions it ends, or null for everyone's
      */
     record Cancel(
-            String key, List<String> tickets, @Nullable String ticket) implements Command {
+            String key, List<String> tickets, @Nullable String ticket, @Nullable String onlyOf) implements Command {
         public Cancel(String key) {
             this(key, List.of(), null);
+        }
+
+        public Cancel(String key, List<String> tickets, @Nullable String ticket) {
+            this(key, tickets, ticket, null);
+        }
+
+        boolean mayEnd(@Nullable String submitter) {
+            return onlyOf == null || onlyOf.equals(submitter);
         }
     }
 

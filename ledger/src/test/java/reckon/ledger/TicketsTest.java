@@ -53,6 +53,23 @@ class TicketsTest {
     }
 
     @Test
+    void aSubmittersCancellationEndsAllThatIsItsOwnAndNothingElse() {
+        ledger.apply(new Command.Announce(new Announcement("own", "night", "ann", 1)));
+        ledger.apply(new Command.Announce(new Announcement("other", "night", "bob", 2)));
+        Command cancel = new Command.Cancel("night", List.of(), null, "ann");
+        ledger.apply(cancel);
+        ledger.assertRefused(submission("own"), "Cancelled");
+
+        Command.Admit night = ledger.admission("night", "a", false, writes("bills"));
+        ledger.apply(new Command.Submit("other", night.on(Terms.NORMAL.by("bob"))));
+        ledger.assertRefused(cancel, "no run");
+        assertThat(ledger.run("night").state()).isEqualTo(Run.State.RUNNING);
+
+        ledger.apply(new Command.Cancel("night", List.of(), null, "bob"));
+        assertThat(ledger.run("night").result().error()).isEqualTo("Cancelled");
+    }
+
+    @Test
     void aLateCopyOfACancellationEndsNothingMore() {
         Command cancel = new Command.Cancel("night", List.of(), "wish");
         submit("first");

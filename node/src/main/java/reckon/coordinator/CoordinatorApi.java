@@ -267,13 +267,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 .filter(ticket -> ticket.submission.key().equals(key))
                 .toList();
         List<Announcement> announced = majority.read(view -> view.announced(key));
-        boolean isAllOwn = waiting.stream().allMatch(ticket -> ticket.submitter.equals(caller.name()))
-                && announced.stream()
-                        .allMatch(submission -> submission.submitter().equals(caller.name()))
-                && majority.read(view -> view.run(key).stream()
-                        .filter(run -> run.state().isUndecided())
-                        .allMatch(run -> caller.name().equals(run.terms().submitter())));
-        if (!isAllOwn) {
+        if (waiting.stream().anyMatch(ticket -> !ticket.submitter.equals(caller.name()))
+                || majority.read(view -> isAnothers(key, caller.name(), view))) {
             caller.require(TokenRole.OPERATOR, "To cancel another's run");
         }
         waiting.stream()
@@ -283,7 +278,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         Reply reply = majority.apply(new Command.Cancel(
                 key,
                 waiting.stream().map(ticket -> ticket.id).toList(),
-                RecordedAnswers.ticketOf("cancel", request).orElse(null)));
+                RecordedAnswers.ticketOf("cancel", request).orElse(null),
+                caller.role().includes(TokenRole.OPERATOR) ? null : caller.name()));
         leader.admission().stopCancelled();
         Optional<Run> run = majority.read(view -> outcomeOfCancel(reply, key, view));
         run.ifPresent(leader.publisher()::requireRecordOf);
@@ -297,6 +293,23 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                         .filter(submission -> majority.read(view -> view.isCancelled(submission.ticket())))
                         .findFirst()
                         .map(RunViews::cancelled));
+    }
+
+    /**
+     * Whether a cancellation of the key would be about the work of another submitter. An announcement outlives a client
+     * that has given up, so it does not stand in the way of what this one has open, or has submitted after it.
+     */
+    static boolean isAnothers(String key, String submitter, LedgerView view) {
+        Optional<Run> run = view.run(key);
+        Optional<Run> own = run.filter(found -> submitter.equals(found.terms().submitter()));
+        if (run.filter(found -> found.state().isUndecided()).isPresent()) {
+            return own.isEmpty();
+        }
+        List<Announcement> announced = view.announced(key);
+        long ownMillis = own.map(Run::admittedAtMillis).orElse(Long.MIN_VALUE);
+        return run.filter(found -> found.state().isCommitted()).isEmpty()
+                && announced.stream().noneMatch(submission -> submission.submitter().equals(submitter))
+                && announced.stream().anyMatch(submission -> submission.submittedAtMillis() > ownMillis);
     }
 
     /** A refusal does not carry its run. One that was admitted since is not ended, and so is no answer. */

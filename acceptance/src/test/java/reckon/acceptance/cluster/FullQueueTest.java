@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.local.LocalCluster;
+import tools.jackson.databind.JsonNode;
 
 /** A full queue is no fault of the pipeline that meets it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -71,8 +72,44 @@ class FullQueueTest {
             assertThat(cluster.status().path("refusals")).isEmpty();
 
             ok(backfill.apply("old-256", NIGHT));
+            checkSubmittersOfOneKey(cluster, client);
             checkCancellations(cluster, client);
         }
+    }
+
+    /** One may have given up or may still wait, which nobody can tell. The queue is full before and after. */
+    private static void checkSubmittersOfOneKey(RunningCluster cluster, Http operator) {
+        Http first = submitter(cluster, "first");
+        Http second = submitter(cluster, "second");
+        String input = cluster.input().toString();
+        var waits = Map.of("key", "shared", "sql", REPORT, "input", input, "priority", "low");
+        String cancel = "/v1/runs/shared/cancel";
+        assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
+        assertThat(second.post(cancel, Map.of()).statusCode()).isEqualTo(403);
+
+        assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
+        assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
+        assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
+
+        var runs = Map.of("key", "shared", "sql", ENDLESS.replace("INV", "OTHER").replace(" old ", " other "), "input", input);
+        String id = ok(second.post("/v1/runs?ticket=b", runs)).path("run_id").asString();
+        assertThat(first.post(cancel, Map.of()).statusCode()).isEqualTo(403);
+        for (int time = 0; time < 2; time++) {
+            JsonNode ended = ok(second.post(cancel, Map.of()));
+            assertThat(ended.path("run_id").asString()).isEqualTo(id);
+            assertThat(ended.path("error").asString()).isEqualTo("Cancelled");
+        }
+
+        assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
+        assertThat(first.post("/v1/runs?ticket=later", waits).body()).contains("queue_full");
+        assertThat(second.post(cancel, Map.of()).statusCode()).isEqualTo(403);
+        ok(operator.post(cancel, Map.of()));
+        assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
+    }
+
+    private static Http submitter(RunningCluster cluster, String name) {
+        String token = cluster.call("token", "create", name, "--role", "submitter").expect(0).json().path("token").asString();
+        return new Http(cluster.coordinator(false), token);
     }
 
     /** Of submissions that wait for room, under a new key and under one whose run has failed. */
