@@ -23,11 +23,14 @@ record Cancellations(Book book, Tickets tickets, Admissions admissions, RunSteps
 
     private Optional<Run> runOf(Command.Cancel cancel) {
         return book.run(cancel.key())
-                .filter(run -> !run.state().isUndecided() || cancel.mayEnd(run.terms().submitter()));
+                .filter(run ->
+                        !run.state().isUndecided() || cancel.mayEnd(run.terms().submitter()));
     }
 
     private void endSubmissions(Command.Cancel cancel) {
-        List<Announcement> announced = book.announced(cancel.key()).stream().filter(submission -> cancel.mayEnd(submission.submitter())).toList();
+        List<Announcement> announced = book.announced(cancel.key()).stream()
+                .filter(submission -> cancel.mayEnd(submission.submitter()))
+                .toList();
         announced.forEach(submission -> tickets.end(submission.ticket(), CANCELLED, false));
         cancel.tickets().forEach(ticket -> tickets.end(ticket, CANCELLED, false));
         if (!announced.isEmpty()) {

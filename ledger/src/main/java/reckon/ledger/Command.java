@@ -191,7 +191,10 @@ public sealed interface Command {
      * @param onlyOf the submitter whose run and announced submissions it ends, or null for everyone's
      */
     record Cancel(
-            String key, List<String> tickets, @Nullable String ticket, @Nullable String onlyOf) implements Command {
+            String key,
+            List<String> tickets,
+            @Nullable String ticket,
+            @Nullable String onlyOf) implements Command {
         public Cancel(String key) {
             this(key, List.of(), null);
         }

@@ -204,7 +204,7 @@ final class Turns {
 
         Line() {
             for (Run run : admitted) {
-                ranks.put(run.id(), run.terms().rank());
+                ranks.put(run.id(), rankBehindEarlierRuns(run));
                 if (run.isUnplanned()) {
                     lendRankOf(run);
                 }
@@ -217,6 +217,21 @@ final class Turns {
         /** Its order rests on nothing else. */
         boolean isOutdated() {
             return !published.equals(book.published()) || !admitted.equals(book.undecided());
+        }
+
+        /** A rank that was won by waiting takes no run past an earlier one that its priority lets go first. */
+        private Priority rankBehindEarlierRuns(Run run) {
+            Priority priority = run.terms().priority();
+            Priority rank = run.terms().rank();
+            for (Run earlier : runs) {
+                if (rank.isAbove(rankOf(earlier))
+                        && !priority.isAbove(earlier.terms().priority())
+                        && !earlier.isTrial()
+                        && holdsUp(earlier, run)) {
+                    rank = rankOf(earlier);
+                }
+            }
+            return rank;
         }
 
         /** The earlier runs without which it cannot be planned must stay ahead of it, and so must those that they wait for. */

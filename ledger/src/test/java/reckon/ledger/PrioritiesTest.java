@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.plan.Lists;
+import reckon.plan.Priority;
 import reckon.plan.RunFate;
 import reckon.plan.RunProfile;
 import reckon.plan.index.IndexHistory.Waivers;
@@ -164,6 +165,24 @@ class PrioritiesTest {
         publish("both", "INV");
         publish("tonight", "CN");
         publish("long", "INV");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NORMAL,NORMAL", "NORMAL,LOW", "LOW,LOW"})
+    void aRankThatWasWonPassesNoEarlierRunThatIsNotLower(Priority nights, Priority report) {
+        number("monday", "INV", Terms.of(nights));
+        number("tuesday", "INV", Terms.of(nights));
+        number("both", "*", Terms.of(report));
+        for (int passed = 0; passed <= Terms.MOST_YIELDS; passed++) {
+            assertThat(number("credits-" + passed, "CN", Terms.of(HIGH)).state())
+                    .isEqualTo(RUNNING);
+            publish("credits-" + passed, "CN");
+        }
+        publish("monday", "INV");
+        publish("tuesday", "INV");
+        assertThat(number("tonight", "CN", Terms.of(HIGH)).state()).isEqualTo(QUEUED);
+        publish("both", "INV");
+        publish("tonight", "CN");
     }
 
     @Test

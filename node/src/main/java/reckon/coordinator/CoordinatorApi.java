@@ -308,7 +308,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         List<Announcement> announced = view.announced(key);
         long ownMillis = own.map(Run::admittedAtMillis).orElse(Long.MIN_VALUE);
         return run.filter(found -> found.state().isCommitted()).isEmpty()
-                && announced.stream().noneMatch(submission -> submission.submitter().equals(submitter))
+                && announced.stream()
+                        .noneMatch(submission -> submission.submitter().equals(submitter))
                 && announced.stream().anyMatch(submission -> submission.submittedAtMillis() > ownMillis);
     }
 

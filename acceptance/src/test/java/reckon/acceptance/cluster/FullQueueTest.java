@@ -91,7 +91,8 @@ class FullQueueTest {
         assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
         assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
 
-        var runs = Map.of("key", "shared", "sql", ENDLESS.replace("INV", "OTHER").replace(" old ", " other "), "input", input);
+        var runs = Map.of(
+                "key", "shared", "sql", ENDLESS.replace("INV", "OTHER").replace(" old ", " other "), "input", input);
         String id = ok(second.post("/v1/runs?ticket=b", runs)).path("run_id").asString();
         assertThat(first.post(cancel, Map.of()).statusCode()).isEqualTo(403);
         for (int time = 0; time < 2; time++) {
@@ -108,7 +109,11 @@ class FullQueueTest {
     }
 
     private static Http submitter(RunningCluster cluster, String name) {
-        String token = cluster.call("token", "create", name, "--role", "submitter").expect(0).json().path("token").asString();
+        String token = cluster.call("token", "create", name, "--role", "submitter")
+                .expect(0)
+                .json()
+                .path("token")
+                .asString();
         return new Http(cluster.coordinator(false), token);
     }
 
