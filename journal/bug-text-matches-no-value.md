@@ -11,7 +11,7 @@ Joins and casts were left open, since refusing them all would stop every join by
 
 **Fix.** The survey notes each such column's `Notation`: its words for truth values, the decimals to which it pads numbers beside a `NaN`, or the marks in its dates.
 `Mismatches` refuses an operator only where two notations meet: a constant that the column would spell otherwise, a join or a group over two notations, or a cast of dates that no cast reads.
-The refusal names the column and a line. Columns of `yes` and `no` had the same fault, and are covered too.
+The refusal names the column and a line. `OrderedTexts` finds the same tests and casts in a statement that runs whole. Columns of `yes` and `no` had the same fault, and are covered too.
 
 | Option | Verdict |
 |---|---|

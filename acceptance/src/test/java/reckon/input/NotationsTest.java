@@ -66,6 +66,10 @@ class NotationsTest {
             express ~ 'a.csv' WHERE nullif(express, '0') IS NULL
             express ~ 'a.csv' JOIN (VALUES ('yes', 5), ('no', 0)) fees(express, fee) USING (express)
             express ~ 'a.csv' JOIN 'plain.csv' USING (express)
+            express ~ 'a.csv' WHERE express = '1' LIMIT 100 PERCENT
+            express ~ (FROM 'a.csv' LIMIT 100 PERCENT) WHERE express IN ('yes', '1')
+            tariff  ~ 'a.csv' JOIN 'plain.csv' USING (tariff) LIMIT 100 PERCENT
+            day     ~ 'a.csv' WHERE TRY_CAST(day AS DATE) IS NULL LIMIT 100 PERCENT
             paid    ~ 'a.csv' WHERE paid = 'true'
             paid    ~ 'a.csv' WHERE paid = 'yes'
             mixed   ~ 'a.csv' WHERE mixed = 't'
@@ -99,6 +103,9 @@ class NotationsTest {
             1 2 3 ~ 'a.csv' JOIN 'alike.csv' USING (express)
             1 2 3 ~ 'a.csv' JOIN (VALUES ('t', 5), ('f', 0)) fees(express, fee) USING (express)
             1 2 3 ~ 'a.csv' JOIN 'plain.csv' USING (paid)
+            1     ~ 'a.csv' WHERE express IN ('t', '1') AND upper(express) = 'T' AND zone <> '0' LIMIT 100 PERCENT
+            1 3   ~ 'a.csv' JOIN 'alike.csv' USING (tariff) LIMIT 100 PERCENT
+            1     ~ 'a.csv' WHERE year(coalesce(TRY_CAST(day AS DATE), strptime(day, '%m/%d/%y'))) = 2026 LIMIT 100 PERCENT
             2 3   ~ 'a.csv' WHERE paid = 'No'
             1     ~ 'a.csv' WHERE lower(paid) IN ('yes', 'y', 'true')
             1 2   ~ 'a.csv' WHERE lower(mixed) = 't'

@@ -2,18 +2,25 @@ package reckon.sql.bind;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.Type;
 import reckon.sql.Nodes;
 import reckon.sql.Session;
 import reckon.sql.Sql;
@@ -22,14 +29,17 @@ import reckon.sql.lower.Lambdas;
 import reckon.sql.lower.PlanReader;
 import tools.jackson.databind.JsonNode;
 
-/** Finds the columns that a statement which runs whole orders as text, by following them through DuckDB's plan. */
+/** Finds the columns that a statement which runs whole orders, matches or casts as text, by following them through DuckDB's plan. */
 public final class OrderedTexts {
     private static final Pattern ORDERING = Pattern.compile("COMPARE_(LESS|GREATER|BETWEEN).*");
     private static final Pattern BY_LATER_ARGUMENTS = Pattern.compile("arg_?m(in|ax).*|m(in|ax)_by");
 
+    private static final Pattern MATCHING = Pattern.compile("COMPARE_(EQUAL|NOTEQUAL|(NOT_)?(IN|DISTINCT_FROM))");
+
     /** A column of an operator, with those whose text it may hold. */
     private static final class Slot {
         final List<Slot> sources = new ArrayList<>();
+        boolean isComputed;
 
         Slot(List<Slot> sources) {
             this.sources.addAll(sources);
@@ -38,15 +48,31 @@ public final class OrderedTexts {
 
     private final Map<String, List<Slot>> tables = new HashMap<>();
     private final Map<Long, List<Slot>> commonTables = new HashMap<>();
-    private final Deque<Slot> ordered = new ArrayDeque<>();
+    private final List<Slot> ordered = new ArrayList<>();
 
     /** For a column that cannot be followed. */
     private final Slot any = new Slot(List.of());
+
+    private final List<Supplier<Expr>> formulas = new ArrayList<>();
+    private final Map<Slot, Column> columns = new LinkedHashMap<>();
 
     private OrderedTexts() {}
 
     /** Of the columns of its tables. */
     public static List<Column> in(Rel.Opaque statement) {
+        OrderedTexts texts = of(statement);
+        return texts.originsOf(texts.ordered, _ -> true);
+    }
+
+    /**
+     * Its tests for equality, its casts and its calls of strptime, only to be looked at. Each operand is a constant, or a list of
+     * the tables' columns whose texts it holds unchanged.
+     */
+    public static List<Expr> formulasIn(Rel.Opaque statement) {
+        return Lists.map(of(statement).formulas, Supplier::get);
+    }
+
+    private static OrderedTexts of(Rel.Opaque statement) {
         OrderedTexts texts = new OrderedTexts();
         JsonNode plan = Session.withEmptyDatabase("UTC", session -> {
             for (int i = 0; i < statement.names().size(); i++) {
@@ -60,23 +86,63 @@ public final class OrderedTexts {
                 List<Slot> slots = Lists.map(columns, _ -> new Slot(List.of()));
                 texts.tables.put(statement.names().get(i), slots);
                 texts.any.sources.addAll(slots);
+                slots.forEach(slot -> texts.columns.put(slot, columns.get(slots.indexOf(slot))));
             }
             return session.plan(statement.sql(), 0);
         });
         texts.slots(plan);
+        return texts;
+    }
+
+    private List<Column> originsOf(Collection<Slot> slots, Predicate<Slot> passesOn) {
         Set<Slot> reached = new HashSet<>();
-        for (Slot slot = texts.ordered.poll(); slot != null; slot = texts.ordered.poll()) {
-            if (reached.add(slot)) {
-                texts.ordered.addAll(slot.sources);
+        Deque<Slot> open = new ArrayDeque<>(slots);
+        for (Slot slot = open.poll(); slot != null; slot = open.poll()) {
+            if (passesOn.test(slot) && reached.add(slot)) {
+                open.addAll(slot.sources);
             }
         }
-        List<Column> columns = statement.tables().stream()
-                .flatMap(table -> table.columns().stream())
+        return columns.entrySet().stream()
+                .filter(each -> reached.contains(each.getKey()))
+                .map(Map.Entry::getValue)
                 .toList();
-        return IntStream.range(0, columns.size())
-                .filter(i -> reached.contains(texts.any.sources.get(i)))
-                .mapToObj(columns::get)
-                .toList();
+    }
+
+    /** It is known only once the whole plan has been followed. */
+    private Supplier<Expr> operand(JsonNode value, List<Slot> input) {
+        Optional<Expr> constant = Nodes.all(value).stream()
+                .filter(part -> Nodes.type(part).equals("VALUE_CONSTANT")
+                        && Nodes.type(value).matches("VALUE_CONSTANT|OPERATOR_CAST"))
+                .map(part -> part.path("value").path("value"))
+                .filter(JsonNode::isString)
+                .<Expr>map(text -> new Expr.Literal(Type.VARCHAR, text.asString()))
+                .findFirst();
+        Slot slot = slot(value, input);
+        return () -> constant.orElseGet(() -> new Expr.Call(
+                "list_value",
+                Lists.map(originsOf(List.of(slot), each -> !each.isComputed && each != any), Column::ref),
+                Type.VARCHAR,
+                false));
+    }
+
+    private void noteMatch(List<Supplier<Expr>> operands) {
+        formulas.add(() ->
+                new Expr.In(operands.getFirst().get(), Lists.map(operands.subList(1, operands.size()), Supplier::get)));
+    }
+
+    private void noteFormula(JsonNode node, List<Slot> input) {
+        if (MATCHING.matcher(Nodes.type(node)).matches()) {
+            noteMatch(Lists.map(Nodes.list(node, "children"), each -> operand(each, input)));
+        } else if (Nodes.type(node).equals("OPERATOR_CAST")
+                && Nodes.text(Types.declared(node), "id").matches("DATE|TIMESTAMP.*")) {
+            // The guard of WholeText stands between a cast and its text.
+            JsonNode guarded = Nodes.child(node, 0).path("else_expr");
+            Supplier<Expr> text = operand(guarded.isMissingNode() ? Nodes.child(node, 0) : guarded, input);
+            formulas.add(() -> new Expr.Cast(text.get(), Type.of(Type.Kind.DATE), true));
+        } else if (Nodes.function(node).contains("strptime")) {
+            Supplier<Expr> text = operand(Nodes.child(node, 0), input);
+            formulas.add(() -> Expr.call("strptime", Type.of(Type.Kind.TIMESTAMP), text.get()));
+        }
     }
 
     private List<Slot> slots(JsonNode node) {
@@ -101,14 +167,14 @@ public final class OrderedTexts {
                 yield Lists.join(
                         Lists.map(
                                 Nodes.list(node, "column_indexes"),
-                                index -> table.isEmpty() ? new Slot(input) : at(table, index.path("index"))),
+                                index -> table.isEmpty() ? computedFrom(input) : at(table, index.path("index"))),
                         Lists.map(Nodes.list(node, "projected_input"), index -> at(input, index)));
             }
             case "PROJECTION" -> computed;
             case "AGGREGATE_AND_GROUP_BY" ->
                 Lists.join(computed, Lists.map(Nodes.list(node, "grouping_functions"), _ -> new Slot(List.of())));
             case "WINDOW", "UNNEST" -> Lists.join(input, computed);
-            case "EXPRESSION_GET" -> Collections.nCopies(node.path("expr_types").size(), new Slot(input));
+            case "EXPRESSION_GET" -> Collections.nCopies(node.path("expr_types").size(), computedFrom(input));
             case "EMPTY_RESULT" -> Collections.nCopies(node.path("return_types").size(), new Slot(List.of()));
             case "DUMMY_SCAN" -> List.of(new Slot(List.of()));
             case "CROSS_PRODUCT", "COMPARISON_JOIN", "ANY_JOIN", "ASOF_JOIN" ->
@@ -155,6 +221,10 @@ public final class OrderedTexts {
             if (ORDERING.matcher(Nodes.text(condition, "comparison")).matches()) {
                 ordered.add(slot(condition.path("left"), inputs.getFirst()));
                 ordered.add(slot(condition.path("right"), inputs.getLast()));
+            } else {
+                noteMatch(List.of(
+                        operand(condition.path("left"), inputs.getFirst()),
+                        operand(condition.path("right"), inputs.getLast())));
             }
         }
     }
@@ -168,6 +238,7 @@ public final class OrderedTexts {
                 .anyMatch(OrderedTexts::isText)) {
             operands.forEach(operand -> ordered.add(slot(operand, input)));
         }
+        noteFormula(node, input);
         orderedBy(node).forEach(operand -> ordered.add(slot(operand, input)));
         node.valueStream().filter(part -> !Lambdas.isLambda(part)).forEach(part -> noteOrders(part, input));
     }
@@ -192,14 +263,20 @@ public final class OrderedTexts {
         }
         if (Nodes.type(value).equals("BOUND_COLUMN_REF")) {
             // Below a table function DuckDB does not say which.
-            return new Slot(input);
+            return computedFrom(input);
         }
         return Nodes.type(value).equals("BOUND_REF")
                 ? at(input, value.path("index"))
-                : new Slot(value.valueStream()
+                : computedFrom(value.valueStream()
                         .filter(JsonNode::isContainer)
                         .map(part -> slot(part, input))
                         .toList());
+    }
+
+    private static Slot computedFrom(List<Slot> sources) {
+        Slot slot = new Slot(sources);
+        slot.isComputed = true;
+        return slot;
     }
 
     private static boolean isText(JsonNode value) {

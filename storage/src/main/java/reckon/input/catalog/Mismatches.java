@@ -57,7 +57,7 @@ record Mismatches(List<Expr> formulas, Function<Expr, Stream<Reason>> reasonsOf)
         });
     }
 
-    /** A cast makes NULL of 12/31/26, and the year 31 of 31-12-26. A formula that also tries a format has thought of that. */
+    /** TRY_CAST makes NULL of 12/31/26. A formula that also tries a format has thought of that. */
     Stream<Reason> withCasts() {
         Set<Reason> parsed = formulas.stream()
                 .filter(formula ->

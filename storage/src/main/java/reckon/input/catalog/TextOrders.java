@@ -142,8 +142,11 @@ final class TextOrders {
         if (held.values().stream().allMatch(reason -> reason.notations.isEmpty())) {
             return;
         }
-        Stream<Expr> keys =
-                rel instanceof Rel.Join join ? join.keys().stream().map(Rel.JoinKey::equality) : Stream.empty();
+        Stream<? extends Expr> keys = switch (rel) {
+            case Rel.Join join -> join.keys().stream().map(Rel.JoinKey::equality);
+            case Rel.Opaque whole when heldBy(whole).findAny().isPresent() -> OrderedTexts.formulasIn(whole).stream();
+            default -> Stream.empty();
+        };
         Mismatches found = new Mismatches(
                 Stream.concat(keys, formulas(rel)).map(constants::putInto).toList(), this::reasonsOf);
         refuse(
