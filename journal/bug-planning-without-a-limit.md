@@ -24,7 +24,7 @@ A single pass can still copy a long filter into thousands of branches before any
 
 **What lost, on paper.** A full collection would tell garbage from plans, but could cost the leader its term. Planning in the child would send each question about a sample through a pipe.
 
-**What stays.** Reading a bound pipeline passes no checkpoint, and takes a multiple of its up to 128 MiB. We have not shown that several at once fill the heap, nor ruled it out.
+**What stays.** Reading a bound pipeline passed no checkpoint, which was [mended later](bug-bound-pipelines-fill-the-leaders-heap.md).
 Garbage in the old generation counts as used, so a very large request can be refused soon after another. The reference has no limit on a pipeline that the binder refuses earlier for another reason.
 
 **Cost.** Ten such cubes in one pipeline used to be planned, slowly, and are now refused. `reckon reference` starts one more process.

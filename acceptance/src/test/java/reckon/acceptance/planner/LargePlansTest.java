@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -95,17 +96,33 @@ class LargePlansTest {
 
     @Test
     void aPipelineThatFillsTheHeapIsRefusedAndTheNextOneRuns(@TempDir Path folder) throws IOException {
+        String sql = "CREATE TABLE o AS FROM ("
+                + repeat(1000, "SELECT max(id) AS id, max(v + %d) AS v FROM 't/*.parquet'", " UNION ALL ")
+                + ") WHERE v < greatest(" + repeat(8000, "id * %d", ",") + ")";
+        assertRefusedBySmallCoordinators(folder, sql, 1);
+    }
+
+    /** Each grouping set has the text, so a pipeline is bound in 195 MiB, which its long comment allows. */
+    @Test
+    void soAreSeveralThatFillItAsTheyArriveFromBinding(@TempDir Path folder) throws IOException {
+        String sql = "CREATE TABLE o AS SELECT max(id || '" + "x".repeat(200_000) + "€') AS m FROM 't/*.parquet'"
+                + " GROUP BY CUBE (" + repeat(10, "v + %2$d", ",") + ") -- " + "x".repeat(790_000);
+        assertRefusedBySmallCoordinators(folder, sql, 3);
+    }
+
+    private static void assertRefusedBySmallCoordinators(Path folder, String sql, int atOnce) throws IOException {
         var smallHeap = Map.of("RECKON_JAVA_OPTIONS", "-Xmx400m -Dreckon.electionTimeoutMillis=2000");
         try (RunningCluster cluster =
                 new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m")) {
             Reckon.call("cluster", "stop", "--dir", cluster.dir()).expect(0);
             Reckon.call(smallHeap, "cluster", "start", "--dir", cluster.dir()).expect(0);
             cluster.writeInput("t/a.parquet", ROWS);
-            String sql = "CREATE TABLE o AS FROM ("
-                    + repeat(1000, "SELECT max(id) AS id, max(v + %d) AS v FROM 't/*.parquet'", " UNION ALL ")
-                    + ") WHERE v < greatest(" + repeat(8000, "id * %d", ",") + ")";
-            assertThat(cluster.run("large", sql).expect(2).json().path("error").asString())
-                    .contains("too large to plan", "heap");
+            var runs = IntStream.range(0, atOnce)
+                    .mapToObj(n -> CompletableFuture.supplyAsync(() -> cluster.run("large-" + n, sql), Thread::startVirtualThread))
+                    .toList();
+            for (var run : runs) {
+                assertThat(run.join().expect(2).json().path("error").asString()).contains("too large to plan", "heap");
+            }
             assertThat(RunningCluster.table(
                             cluster.run("next", "CREATE TABLE t AS SELECT 3")
                                     .expect(0)

@@ -67,9 +67,9 @@ final class BindingProcess {
 
     Word listen() throws IOException {
         exchange = new Object();
-        byte[] bytes = ChildJvm.receive(in);
+        Word word = IncomingWord.from(in, () -> exchange = new Object());
         exchange = null;
-        return Word.decode(bytes);
+        return word;
     }
 
     /** It counts its looks and reads no clock, since this process may have been paused along with that one. */
