@@ -19,6 +19,4 @@ The table had files of one row with paths of about 320 bytes, and the only worke
 
 The heaps kept their limit of 4 GB, but were told to grow slowly. Without that, a first try with 490,000 files was broken off when the cluster held 8 GB.
 
-So a scan is now also refused beyond 64 million characters in its paths, which is about 200,000 of these files (`TableSnapshotTest.fewerFilesAreAllowedIfTheirPathsAreLong`).
-That also refuses some tables which a larger cluster could read. The worker stopped while it packed a message; that the paths filled its heap is inferred.
-A million short paths, a smaller worker and a glob of as many plain files were not tried.
+A scan was then refused beyond 64 million characters in its paths. That [refused sound scans, and was replaced](bug-fixed-bound-refuses-large-scans.md).

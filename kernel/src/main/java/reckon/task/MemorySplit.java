@@ -38,6 +38,10 @@ public record MemorySplit(
         return Math.min(workerBytes, Math.max(LEAST_BYTES_PER_SLOT, workerBytes - FIXED_BYTES) * 5 / 4) / slots;
     }
 
+    public static long heapBytesOf(long workerBytes) {
+        return Math.max(LEAST_BYTES_PER_SLOT, workerBytes - FIXED_BYTES) * 70 / 100;
+    }
+
     public static MemorySplit of(long workerBytes, int slots) {
         long leastBytes = FIXED_BYTES + slots * LEAST_BYTES_PER_SLOT;
         if (workerBytes < leastBytes) {
@@ -46,7 +50,7 @@ public record MemorySplit(
                     "A worker with %s needs at least %d MiB of memory, but its limit is %d MiB"
                             .formatted(Plural.of(slots, "slot"), leastBytes >> 20, workerBytes >> 20));
         }
-        long heapBytes = (workerBytes - FIXED_BYTES) * 70 / 100;
+        long heapBytes = heapBytesOf(workerBytes);
         long duckBytes = (workerBytes - FIXED_BYTES - heapBytes) * 80 / 100;
         long shared = Math.clamp(heapBytes - LEAST_SPARE_HEAP_BYTES, heapBytes / 3, heapBytes * 3 / 4);
         long keptBytes = Math.min(shared / 3, Math.max(LEAST_KEPT_BYTES, (heapBytes - 2 * LEAST_SPARE_HEAP_BYTES) / 3));

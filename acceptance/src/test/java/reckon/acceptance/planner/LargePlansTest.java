@@ -118,7 +118,8 @@ class LargePlansTest {
             Reckon.call(smallHeap, "cluster", "start", "--dir", cluster.dir()).expect(0);
             cluster.writeInput("t/a.parquet", ROWS);
             var runs = IntStream.range(0, atOnce)
-                    .mapToObj(n -> CompletableFuture.supplyAsync(() -> cluster.run("large-" + n, sql), Thread::startVirtualThread))
+                    .mapToObj(n -> CompletableFuture.supplyAsync(
+                            () -> cluster.run("large-" + n, sql), Thread::startVirtualThread))
                     .toList();
             for (var run : runs) {
                 assertThat(run.join().expect(2).json().path("error").asString()).contains("too large to plan", "heap");

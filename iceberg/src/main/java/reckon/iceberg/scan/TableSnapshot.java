@@ -54,8 +54,8 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
     private static final int MOST_FILES = 1_000_000;
     private static final int MOST_PAIRS = 20_000_000;
 
-    /** A worker keeps the path of each file that it has read, and one worker may read them all. */
-    private static final int MOST_PATH_CHARACTERS = 64_000_000;
+    /** The leader holds them all, several times over. */
+    private static final int MOST_PATH_CHARACTERS = 270_000_000;
 
     private record Input(TableStore store, Locations locations) implements FileIO {
         @Override

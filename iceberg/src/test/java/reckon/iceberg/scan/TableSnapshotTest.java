@@ -60,9 +60,9 @@ class TableSnapshotTest {
             Table table = catalog.createTable(
                     TableIdentifier.of("db", "events"),
                     new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())));
-            assertThat(withLongPaths(table, 0, 640).files(Expr.Literal.TRUE)).hasSize(640);
-            assertThatThrownBy(() -> withLongPaths(table, 640, 641).files(Expr.Literal.TRUE))
-                    .hasMessageContainingAll("v1.json", "64000000 characters");
+            assertThat(withLongPaths(table, 0, 2700).files(Expr.Literal.TRUE)).hasSize(2700);
+            assertThatThrownBy(() -> withLongPaths(table, 2700, 2701).files(Expr.Literal.TRUE))
+                    .hasMessageContainingAll("v1.json", "270000000 characters");
         }
     }
 

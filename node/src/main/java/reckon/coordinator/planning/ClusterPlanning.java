@@ -108,15 +108,11 @@ public final class ClusterPlanning {
             InputFiles input =
                     new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
             Instant time = EarlierInput.timeOf(majority, request.usedKey()).orElse(now);
-            return PlanningThread.callWithinBudget(() -> Planning.with(
-                    request,
-                    time,
-                    catalog,
-                    input,
-                    published,
-                    cluster,
-                    laps,
-                    planning -> work.apply(measured(vouched(planning, input, scheduler), now))));
+            return PlanningThread.callWithinBudget(() ->
+                    Planning.with(request, time, catalog, input, published, cluster, laps, planning -> {
+                        TableRoom.check(planning.pipeline().sources(), workers);
+                        return work.apply(measured(vouched(planning, input, scheduler), now));
+                    }));
         } finally {
             turn.release();
         }

@@ -55,8 +55,10 @@ public interface InputSite {
             this(root, spec, published, null, null, null, null);
         }
 
+        /** A table's request names all of its files, which a share has no use for. */
         SurveyRequest of(List<ListedFile> objects) {
-            return new SurveyRequest(root, spec, published, objects, null, voters, null);
+            SourceSpec own = spec.isTable() ? new SourceSpec(spec.format(), List.of(), spec.options(), false) : spec;
+            return new SurveyRequest(root, own, published, objects, null, voters, null);
         }
 
         SurveyRequest withVoters(Set<String> likely) {

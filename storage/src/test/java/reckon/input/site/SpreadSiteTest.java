@@ -34,6 +34,7 @@ import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.store.Store;
 import reckon.plan.Lists;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 
 class SpreadSiteTest extends InputFixture {
@@ -58,6 +59,19 @@ class SpreadSiteTest extends InputFixture {
         Source source = pin(Map.of("a", new Worker("in", -1), "b", new Worker("missing", 0), "c", new Worker("in", 0)));
         assertThat(source.files()).hasSize(FILES);
         assertThat(opened).hasValue(0);
+    }
+
+    @Test
+    void aShareOfATableNamesOnlyItsOwnFiles() {
+        var table = new SourceSpec(
+                SourceSpec.Format.PARQUET,
+                List.of("own.parquet", "other.parquet"),
+                new TreeMap<>(Map.of(SourceSpec.TABLE, "true")),
+                false);
+        var own = InputSite.ListedFile.of(new Store.Entry("own.parquet", 9, 0, ""));
+        assertThat(new SurveyRequest("in", table).of(List.of(own)).toString())
+                .contains("own.parquet")
+                .doesNotContain("other.parquet");
     }
 
     @Test
