@@ -19,8 +19,14 @@ final class OtherSpellings {
 
     private static final Pattern VALID_CLOCK = Pattern.compile("([01]?\\d|2[0-4]):[0-5]\\d(:([0-5]\\d|60))?");
 
-    /** As 20270104, or a count of days or seconds. Zeros or nines alone stand for no date. */
-    private static final Pattern COMPACT = Pattern.compile("(?<!\\d)(?!(0+|9+)\\b)(\\d{6}|^\\d{5}([.,]\\d+)?$)");
+    /** A count of seconds or of recent days, or a day with its clock in one number. Zeros or nines alone stand for no date. */
+    private static final Pattern COUNT =
+            Pattern.compile("(?<!\\d)(?!(0+|9+)\\b)(\\d{9}|\\d{7}(?!\\d)|^[2-6]\\d{4}([.,]\\d+)?$)");
+
+    /** A day without marks, such as 20270104, 01042027 or 270104. */
+    private static final List<Pattern> COMPACT = Stream.of("(\\d{4}|\\d\\d)(\\d\\d)(\\d\\d)", "(\\d\\d)(\\d\\d)(\\d{4})")
+            .map(parts -> Pattern.compile("(?<!\\d)" + parts + "(?!\\d)"))
+            .toList();
 
     private static final Pattern NUMBER = Pattern.compile("\\d+");
     private static final Pattern WORD = Pattern.compile("\\p{L}{3}");
@@ -39,7 +45,7 @@ final class OtherSpellings {
             return hasDay(usual.group("day"))
                     && (clock == null || VALID_CLOCK.matcher(clock).matches());
         }
-        return !VALID_CLOCK.matcher(bare).matches() && (COMPACT.matcher(bare).find() || hasDay(bare));
+        return !VALID_CLOCK.matcher(bare).matches() && (COUNT.matcher(bare).find() || hasDay(bare) || COMPACT.stream().anyMatch(day -> hasDay(day.matcher(bare).replaceAll("$1-$2-$3"))));
     }
 
     /** Three numbers in a row, or a day and a year beside a word, which may be a month in any language. */
