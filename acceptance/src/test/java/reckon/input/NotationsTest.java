@@ -43,6 +43,8 @@ class NotationsTest {
                 """);
         write("plain.csv", "express,paid,tariff,zone,day\nyes,Yes,7,7,31.12.26\nno,No,NaN,K1,14.01.27\n");
         write("alike.csv", "express,tariff,day\nt,7.0,12/31/26\nf,NaN,12/30/26\n");
+        write("flag-1.csv", "id,paid\n1,t\n2,f\n");
+        write("flag-2.csv", "id,paid\n3,True\n4,False\n");
         write("nan-1.csv", "id,tariff\n1,7.0\n");
         write("nan-2.csv", "id,tariff\n2,NaN\n");
     }
@@ -70,6 +72,7 @@ class NotationsTest {
             express ~ (FROM 'a.csv' LIMIT 100 PERCENT) WHERE express IN ('yes', '1')
             tariff  ~ 'a.csv' JOIN 'plain.csv' USING (tariff) LIMIT 100 PERCENT
             day     ~ 'a.csv' WHERE TRY_CAST(day AS DATE) IS NULL LIMIT 100 PERCENT
+            paid    ~ 'flag-*.csv' WHERE paid IN ('t', 'true')
             paid    ~ 'a.csv' WHERE paid = 'true'
             paid    ~ 'a.csv' WHERE paid = 'yes'
             mixed   ~ 'a.csv' WHERE mixed = 't'
@@ -106,6 +109,7 @@ class NotationsTest {
             1     ~ 'a.csv' WHERE express IN ('t', '1') AND upper(express) = 'T' AND zone <> '0' LIMIT 100 PERCENT
             1 3   ~ 'a.csv' JOIN 'alike.csv' USING (tariff) LIMIT 100 PERCENT
             1     ~ 'a.csv' WHERE year(coalesce(TRY_CAST(day AS DATE), strptime(day, '%m/%d/%y'))) = 2026 LIMIT 100 PERCENT
+            1 3   ~ 'flag-*.csv' WHERE paid IN ('t', 'True')
             2 3   ~ 'a.csv' WHERE paid = 'No'
             1     ~ 'a.csv' WHERE lower(paid) IN ('yes', 'y', 'true')
             1 2   ~ 'a.csv' WHERE lower(mixed) = 't'

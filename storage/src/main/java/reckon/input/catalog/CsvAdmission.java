@@ -108,9 +108,6 @@ final class CsvAdmission {
         Set<Notation> all = new LinkedHashSet<>();
         ofTexts.forEach(all::addAll);
         List<Type> types = Lists.map(votes, Layout.Field::type);
-        if (types.contains(Type.BOOLEAN)) {
-            all.add(new Notation(Notation.Kind.FLAG, "true"));
-        }
         if (all.remove(Notation.NAN) && (types.contains(Type.BIGINT) || all.isEmpty())) {
             all.add(
                     types.contains(Type.DOUBLE) && all.isEmpty()

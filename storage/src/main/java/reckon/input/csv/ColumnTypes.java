@@ -1,5 +1,6 @@
 package reckon.input.csv;
 
+import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -117,7 +118,8 @@ public final class ColumnTypes {
                         contentOf(all, detection, column.spelling().point()),
                         place(detection.firstMisfit(all), position),
                         Notation.allIn(all))
-                : null;
+                : type.equals(Type.BOOLEAN)
+ ? new TextReason(Content.NOTHING, "other files have texts", Notation.allIn(Lists.map(all, String::strip))) : null;
         List<String> fractions = type.isFloatingPoint() || type.scale() > 0
                 ? all.stream()
                         .map(String::strip)

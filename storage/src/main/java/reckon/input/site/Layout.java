@@ -31,7 +31,7 @@ public record Layout(
      * @param votes how many of the files that were looked at had values of this type; with 0 the type means nothing
      * @param bytes an estimate over all of these files
      * @param unit of a duration in Parquet
-     * @param whyText for a column of CSV that was detected as text
+     * @param whyText for a column of CSV that was detected as text, or as truth values that other files may make text
      * @param fractions for one that was detected as numbers, some of those that are not whole, as they are spelt
      * @param ids in a table's file, its field id, and until {@link FieldIds} has renamed it also those within it
      */
