@@ -14,6 +14,4 @@ A run that exists takes the types of the oldest files, as far as they agree.
 
 **Test.** `FolderPruningTest.aColumnThatMayBeTextIsNotTakenForANumber`.
 
-**Cost.** Such a night needs a cast.
-
-**A regression.** The refusal was too wide, and [has been narrowed](bug-quiet-night-refused-for-nothing.md).
+**A regression.** The refusal was too wide, and [has been replaced](bug-quiet-night-refused-for-nothing.md).

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
@@ -63,17 +64,26 @@ public final class FolderPruning {
 
     /** @param pin gives a source from the catalog */
     public Pipeline bind(Binding binding, Function<SourceSpec, Source> pin) {
-        catalog.lendTo(sql);
         FolderBindings bindings = new FolderBindings(binding, pin);
-        List<Source> examples = fittingExamples(binding, pin, bindings);
+        List<Source> examples = null;
+        Pipeline bound;
         try {
-            return boundFrom(examples, pin, bindings);
+            examples = fittingExamples(binding, pin, bindings);
+            bound = boundFrom(examples, pin, bindings);
         } catch (ReckonException e) {
-            if (e.kind().isTransient() || !catalog.stopLending()) {
+            if (e.kind() != ReckonException.Kind.USAGE) {
                 throw e;
             }
-            return boundFrom(examples, pin, bindings);
+            List<Source> first = examples == null ? Lists.map(keyed, Keyed::example) : examples;
+            Supplier<Optional<Pipeline>> again =
+                    () -> unlessRefused(() -> boundFrom(first, pin, new FolderBindings(binding, pin)));
+            bound = (catalog.stopLending() ? again.get() : Optional.<Pipeline>empty())
+                    .or(() -> catalog.untypedColumns().asTextsUntilBound(sql, again))
+                    .orElseThrow(() -> e);
         }
+        return catalog.untypedColumns()
+                .asTextsBesideTexts(
+                        bound, sql, sources -> unlessRefused(() -> new FolderBindings(binding, pin).on(sources)));
     }
 
     private Pipeline boundFrom(List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings) {

@@ -217,8 +217,7 @@ class FolderPruningTest {
         checksUses = true;
         write("n/p=0", "late", "1::BIGINT AS id, NULL::DOUBLE AS promo");
         write("n/p=3", "holiday", "1::BIGINT AS id, 'a' AS promo LIMIT 0");
-        assertThatThrownBy(() -> pinned(query.formatted("coalesce(promo, '0040')", 2)))
-                .hasMessageContainingAll("promo", "VARCHAR in e/n/p=1/old.parquet", "DOUBLE in e/n/p=0/late.parquet");
+        assertThat(pinned(query.formatted("coalesce(promo, '0040')", 2))).isEqualTo(admitted);
         assertThat(namesIn(pinned(query.formatted("id", 2)))).isEqualTo("quiet");
         assertThat(namesIn(pinned(query.formatted("upper(promo)", 3)))).isEqualTo("holiday");
         earlier = List.of("e/n/p=2/quiet.parquet");
@@ -236,23 +235,38 @@ class FolderPruningTest {
             true  | SELECT coalesce(max(code), '0040') FROM v
             true  | SELECT lag(code, 1, '0040') OVER (ORDER BY id) FROM v
             true  | SELECT [code, '0040'] FROM v
+            true  | SELECT coalesce(code, 'none') FROM v
+            true  | SELECT upper(code) FROM v
+            true  | SELECT coalesce(promo, '0040') FROM v LIMIT 100 PERCENT
+            true  | SELECT coalesce(code, '0040') FROM v LIMIT 100 PERCENT
+            false | SELECT sum(coalesce(code, '0.00')) FROM v
+            false | SELECT *, 'a' FROM v LIMIT 100 PERCENT
+            false | SELECT coalesce(code, 0), lpad(id::VARCHAR, 5, '00') FROM v
             true  | SELECT coalesce(code, '0000') FROM v WHERE id > 0
             true  | SELECT list_transform([code], lambda each: coalesce(each, '0040')) FROM v
             true  | SELECT coalesce((SELECT min(code) FROM v), '0040')
             true  | SELECT coalesce(code, '0040') FROM (FROM v UNION ALL FROM v)
             true  | SELECT id FROM v WHERE coalesce(code, '0040')::VARCHAR = '0040'
             """)
-    void foldersThatDisagreeRefuseOnlyATextThatWouldBecomeANumber(boolean isRefused, String query)
+    void aColumnWithoutATypeIsTextOnlyWhereThePipelineTakesItForText(boolean isText, String query)
             throws IOException, SQLException {
         deliverQuietNightBesideTextAndDouble();
-        String sql =
-                "CREATE VIEW v AS SELECT id, promo AS code FROM read_parquet('e/n/*/*.parquet') WHERE p = 2; CREATE TABLE t AS "
-                        + query;
-        if (isRefused) {
-            assertThatThrownBy(() -> pinnedBy(sql)).hasMessageContainingAll("promo", "has no type");
-            earlier = List.of("e/n/p=2/quiet.parquet");
+        for (String night : List.of("read_parquet('e/n/*/*.parquet') WHERE p = 2", "'e/n/p=2/quiet.parquet'")) {
+            Source source = pinnedBy(
+                    "CREATE VIEW v AS SELECT id, promo, promo AS code FROM " + night + "; CREATE TABLE t AS " + query);
+            assertThat(namesIn(source)).isEqualTo("quiet");
+            assertThat(source.fields().get(1).type()).as(night).isEqualTo(isText ? Type.VARCHAR : Type.INTEGER);
         }
-        assertThat(namesIn(pinnedBy(sql))).isEqualTo("quiet");
+    }
+
+    @Test
+    void aColumnWithoutATypeCannotBeBothTextAndNumber() throws IOException, SQLException {
+        deliverQuietNightBesideTextAndDouble();
+        String query = "SELECT coalesce(%s, '0040'), promo + 1 FROM 'e/n/p=2/quiet.parquet'";
+        assertThatThrownBy(() -> pinned(query.formatted("promo"))).hasMessageContainingAll("promo", "has no type");
+        assertThat(namesIn(pinned(query.formatted("promo::VARCHAR")))).isEqualTo("quiet");
+        earlier = List.of("e/n/p=2/quiet.parquet");
+        assertThat(namesIn(pinned(query.formatted("promo")))).isEqualTo("quiet");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package reckon.sql.script;
 
+import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -7,16 +8,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.sql.bind.Restrictions;
 
 /** What the text of a pipeline that binds says, apart from its layout. */
 public final class Wording {
-    private static final Pattern NUMBER = Pattern.compile("\\s*[-+]?0*(\\d+)(\\.\\d*)?\\s*");
-
     private Wording() {}
 
     /** Its words, names, strings and symbols as they are written, without comments and spaces. */
@@ -33,18 +30,13 @@ public final class Wording {
                 .collect(Collectors.toSet());
     }
 
-    /** The whole numbers that it writes, and never inside a text such as '0040'. They have no sign. */
-    public static Set<String> bareNumbers(String sql) {
-        Set<String> bare = new HashSet<>();
-        Set<String> quoted = new HashSet<>();
-        for (Token token : Lexer.tokens(sql)) {
-            Matcher number = NUMBER.matcher(token.text());
-            if (number.matches()) {
-                (token.kind() == Token.Kind.STRING ? quoted : bare).add(number.group(1));
-            }
-        }
-        bare.removeAll(quoted);
-        return bare;
+    /** The integers that a cast would make of its codes, such as 40 of '0040'. */
+    public static Set<String> numbersInTexts(String sql) {
+        return Lexer.tokens(sql).stream()
+                .filter(token ->
+                        token.kind() == Token.Kind.STRING && token.text().matches("[+0]\\d{1,38}"))
+                .map(token -> new BigInteger(token.text()).toString())
+                .collect(Collectors.toSet());
     }
 
     /** By name in lower case. A variable that only an unread view or an uncalled macro mentions is not read. */

@@ -45,7 +45,6 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
-import reckon.sql.script.Wording;
 import reckon.warehouse.Warehouse;
 
 /** Pins the input of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
@@ -63,7 +62,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, LentTypes> lent = new HashMap<>();
     private final Map<SourceSpec, List<Source.Field>> firstFields = new ConcurrentHashMap<>();
     private boolean lends = true;
-    private String sql = "";
+    private final UntypedColumns untyped = new UntypedColumns();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
@@ -338,9 +337,8 @@ public final class Catalog implements AutoCloseable {
         pinned.remove(spec);
     }
 
-    /** Tells the pipeline for which types may be lent. */
-    public synchronized void lendTo(String pipeline) {
-        sql = pipeline;
+    public UntypedColumns untypedColumns() {
+        return untyped;
     }
 
     /** A run that exists may have been lent no type at its admission. Returns whether to choose its folders again without any. */
@@ -416,7 +414,7 @@ public final class Catalog implements AutoCloseable {
         if (spec.listsRejects()) {
             pin(spec.rejecting());
         }
-        return pinned.computeIfAbsent(spec, spec.listsRejects() ? this::admitRejects : this::admit);
+        return untyped.typed(pinned.computeIfAbsent(spec, spec.listsRejects() ? this::admitRejects : this::admit));
     }
 
     /** The binder's failure, with its cause if that lies in the files. */
@@ -437,12 +435,7 @@ public final class Catalog implements AutoCloseable {
                     Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
         }
         try {
-            for (int index = 0; index < read.size(); index++) {
-                LentTypes types = lent.get(read.get(index).spec());
-                if (types != null) {
-                    types.refuseIn(pipeline, Wording.bareNumbers(sql), index);
-                }
-            }
+            untyped.refuseMisread();
             doubts.refuseIn(pipeline);
         } catch (ReckonException e) {
             // A run that exists was admitted, if by a release with fewer doubts, and its repeat must be answered.
@@ -521,8 +514,10 @@ public final class Catalog implements AutoCloseable {
         links.requireOneValue(keys);
         folderKeys.put(spec, keys);
 
+        Map<String, Type> withoutType = new HashMap<>();
         List<Source.Field> fields = SharedFields.of(
-                spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
+                spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)), withoutType);
+        untyped.note(spec, withoutType);
         doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {

@@ -3,10 +3,7 @@ package reckon.input.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +13,9 @@ import reckon.input.site.Layout;
 import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
 import reckon.plan.Lists;
-import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.Sql;
 
 /** The types that all of a source's folders have for a column to which the chosen ones give none. No file is pinned for that. */
 final class LentTypes {
@@ -35,8 +30,6 @@ final class LentTypes {
     private final Supplier<Survey> ofAllFolders;
     private final BooleanSupplier runExists;
     private final List<Source.Field> admitted;
-    /** By a column's key, why it was lent nothing though it may be no number. */
-    private final Map<String, String> faults = new TreeMap<>();
     /** The oldest first. */
     private @Nullable List<Lender> lenders;
 
@@ -67,9 +60,8 @@ final class LentTypes {
      * None if they disagree.
      *
      * @param stated the type in the chosen files, if only some of its fields have none
-     * @param elseInteger whether the column, or a field of it, is an INTEGER if nothing is lent
      */
-    List<Lender> of(String key, Optional<Type> stated, boolean elseInteger) {
+    List<Lender> of(String key, Optional<Type> stated) {
         List<Source.Field> first =
                 Lists.filter(admitted, field -> Layout.keyOf(field.name()).equals(key));
         if (!first.isEmpty()) {
@@ -80,8 +72,6 @@ final class LentTypes {
         } catch (ReckonException e) {
             if (e.kind().isTransient()) {
                 throw e;
-            } else if (elseInteger) {
-                faults.put(key, "cannot be listed. " + e.getMessage());
             }
             return List.of();
         }
@@ -93,13 +83,7 @@ final class LentTypes {
         if (agree(Lists.map(unlike, Lender::type))) {
             return unlike;
         }
-        if (!elseInteger || agree(Lists.map(unlike, each -> StoredTypes.withIntegers(each.type)))) {
-            return List.of();
-        }
         if (!runExists.getAsBoolean()) {
-            faults.put(
-                    key,
-                    "disagree: " + Sql.commas(unlike, each -> StoredTypes.shown(each.type) + " in " + each.path) + ".");
             return List.of();
         }
         // They may have agreed when the run was admitted, and those that came since have no say.
@@ -111,18 +95,6 @@ final class LentTypes {
 
     private static boolean agree(List<Type> types) {
         return types.size() < 2 || Widening.common(types, false).isPresent();
-    }
-
-    /** Refuses a pipeline that would turn a text into a number, since a column was lent no type. */
-    void refuseIn(Pipeline pipeline, Set<String> bareNumbers, int source) {
-        faults.forEach((column, fault) -> {
-            if (UntypedUses.mayConvertText(pipeline, bareNumbers, source, column)) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA,
-                        "The column %s has no type in the folders that pass the filter, and the others %s A text beside it would become a number, so cast the column in a view."
-                                .formatted(Sql.identifier(column), fault));
-            }
-        });
     }
 
     /** A file that cannot be read has no say, since it may be tomorrow's. */

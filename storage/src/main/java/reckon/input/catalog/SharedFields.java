@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,16 +50,18 @@ final class SharedFields {
             List<Survey> surveys,
             List<Source.Field> partitions,
             ReadOptions options) {
-        return of(format, files, surveys, partitions, options, Optional.empty());
+        return of(format, files, surveys, partitions, options, Optional.empty(), new HashMap<>());
     }
 
+    /** @param untyped is given the columns that lack a type even so, each with the type that it would have as text */
     static List<Source.Field> of(
             Format format,
             List<AgreedFile> files,
             List<Survey> surveys,
             List<Source.Field> partitions,
             ReadOptions options,
-            Optional<LentTypes> lent) {
+            Optional<LentTypes> lent,
+            Map<String, Type> untyped) {
         SequencedMap<String, SharedFields> columns = new LinkedHashMap<>();
         // The columns of a file without rows count only if there is nothing else.
         boolean anyRows = files.stream().anyMatch(AgreedFile::hasRows);
@@ -76,6 +79,14 @@ final class SharedFields {
         lent.ifPresent(types -> borrow(types, columns, anyRows));
         if (format == Format.CSV) {
             countVoters(columns, files);
+        } else {
+            columns.forEach((key, column) -> {
+                Type own = column.type(format, options.unionByName());
+                Type asText = StoredTypes.asText(own, column.votes.isEmpty());
+                if (!asText.equals(own)) {
+                    untyped.put(key, asText);
+                }
+            });
         }
         boolean toText = options.unionByName();
         Map<String, Type> published = format == Format.PARQUET ? PublishedSources.declaredTypes(options) : Map.of();
@@ -193,8 +204,7 @@ final class SharedFields {
                 Optional<Type> stated = Optional.ofNullable(own)
                         .filter(column -> !column.votes.isEmpty())
                         .map(column -> column.type(Format.PARQUET, false));
-                boolean elseInteger = own != null && (anyRows || own.firstType.equals(Type.INTEGER));
-                lent.of(key, stated, elseInteger)
+                lent.of(key, stated)
                         .forEach(lender -> columns.computeIfAbsent(
                                         key, _ -> new SharedFields(lender.column(), lender.type()))
                                 .votes

@@ -1,6 +1,5 @@
 package reckon.input.csv;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import reckon.input.text.Notation;
 import reckon.input.text.PointDoubt;
 import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
+import reckon.plan.Lists;
 import reckon.plan.Type;
 
 /** Detects the types of a file's columns from its first records. */
@@ -119,7 +119,11 @@ public final class ColumnTypes {
                         place(detection.firstMisfit(all), position),
                         Notation.allIn(all))
                 : type.equals(Type.BOOLEAN)
- ? new TextReason(Content.NOTHING, "other files have texts", Notation.allIn(Lists.map(all, String::strip))) : null;
+                        ? new TextReason(
+                                Content.NOTHING,
+                                "other files have texts",
+                                Notation.allIn(Lists.map(all, String::strip)))
+                        : null;
         List<String> fractions = type.isFloatingPoint() || type.scale() > 0
                 ? all.stream()
                         .map(String::strip)

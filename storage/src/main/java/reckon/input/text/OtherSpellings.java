@@ -24,7 +24,8 @@ final class OtherSpellings {
             Pattern.compile("(?<!\\d)(?!(0+|9+)\\b)(\\d{9}|\\d{7}(?!\\d)|^[2-6]\\d{4}([.,]\\d+)?$)");
 
     /** A day without marks, such as 20270104, 01042027 or 270104. */
-    private static final List<Pattern> COMPACT = Stream.of("(\\d{4}|\\d\\d)(\\d\\d)(\\d\\d)", "(\\d\\d)(\\d\\d)(\\d{4})")
+    private static final List<Pattern> COMPACT = Stream.of(
+                    "(\\d{4}|\\d\\d)(\\d\\d)(\\d\\d)", "(\\d\\d)(\\d\\d)(\\d{4})")
             .map(parts -> Pattern.compile("(?<!\\d)" + parts + "(?!\\d)"))
             .toList();
 
@@ -45,7 +46,11 @@ final class OtherSpellings {
             return hasDay(usual.group("day"))
                     && (clock == null || VALID_CLOCK.matcher(clock).matches());
         }
-        return !VALID_CLOCK.matcher(bare).matches() && (COUNT.matcher(bare).find() || hasDay(bare) || COMPACT.stream().anyMatch(day -> hasDay(day.matcher(bare).replaceAll("$1-$2-$3"))));
+        return !VALID_CLOCK.matcher(bare).matches()
+                && (COUNT.matcher(bare).find()
+                        || hasDay(bare)
+                        || COMPACT.stream()
+                                .anyMatch(day -> hasDay(day.matcher(bare).replaceAll("$1-$2-$3"))));
     }
 
     /** Three numbers in a row, or a day and a year beside a word, which may be a month in any language. */

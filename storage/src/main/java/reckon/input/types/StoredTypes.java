@@ -65,10 +65,14 @@ public final class StoredTypes {
         return Types.withChildren(type, List.copyOf(children));
     }
 
-    /** With INTEGER for each number, and for each field without a type. */
-    public static Type withIntegers(Type type) {
+    /**
+     * With VARCHAR for each field without a type.
+     *
+     * @param isUntyped whether the whole column has none, and so is shown with INTEGER
+     */
+    public static Type asText(Type type, boolean isUntyped) {
         return NestedTypes.withLeaves(
-                shown(type), leaf -> leaf.isExact() || leaf.isFloatingPoint() ? Type.INTEGER : leaf);
+                type, leaf -> leaf.equals(isUntyped ? Type.INTEGER : NOTHING) ? Type.VARCHAR : leaf);
     }
 
     /** Whether a column can have no value but NULL, or lists and structs of that, and so says nothing of its type. */
