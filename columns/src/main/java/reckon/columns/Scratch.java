@@ -59,6 +59,8 @@ public final class Scratch implements AutoCloseable {
 
     private final @Nullable Shelves shelves;
     private final List<Object> lent = new ArrayList<>();
+    /** A lent array lives until the scratch is closed, so a long formula gets new ones beyond what a thread may keep. */
+    private long lentBytes;
 
     private Scratch(@Nullable Shelves shelves) {
         this.shelves = shelves;
@@ -110,7 +112,7 @@ public final class Scratch implements AutoCloseable {
     }
 
     private Object take(int elementBytes, int length) {
-        if (shelves == null || (long) elementBytes * length > MOST_KEPT_BYTES / 4) {
+        if (shelves == null || lentBytes >= MOST_KEPT_BYTES || (long) elementBytes * length > MOST_KEPT_BYTES / 4) {
             return make(elementBytes, length);
         }
         int rounded = Math.max(LEAST_LENGTH, Integer.highestOneBit(Math.max(1, 2 * length - 1)));
@@ -121,6 +123,7 @@ public final class Scratch implements AutoCloseable {
             shelves.bytes -= (long) elementBytes * rounded;
         }
         lent.add(array);
+        lentBytes += (long) elementBytes * rounded;
         return array;
     }
 
@@ -134,6 +137,7 @@ public final class Scratch implements AutoCloseable {
 
     @Override
     public void close() {
+        lentBytes = 0;
         while (shelves != null && !lent.isEmpty()) {
             Object array = lent.removeLast();
             int elementBytes = array instanceof long[] ? Long.BYTES : array instanceof int[] ? Integer.BYTES : 1;

@@ -1,15 +1,21 @@
 package reckon.acceptance.known;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
 import reckon.sql.reference.ReferenceRun;
@@ -53,6 +59,28 @@ class SqlLimitsTest {
                 throw new AssertionError(e);
             }
         });
+    }
+
+    /** A loan of 1,000.00 at 1% a month, of which 20.00 are paid each month. */
+    @Test
+    void aLoanIsPaidOffInOneListOfAliases() {
+        String loan = "(SELECT (i + 999)::DECIMAL(12, 2) AS b0 FROM t WHERE i = 1)";
+        String month = "(b%1$d + round(b%1$d * 0.01, 2) - 20)::DECIMAL(12, 2) AS b%2$d";
+        String ctes = "WITH m0 AS " + loan + months(60, ", m%2$d AS (SELECT *, " + month + " FROM m%1$d)");
+        Path output = engine.run(START + "CREATE TABLE result AS " + ctes + " FROM m60", InProcess.OPTIONS)
+                .output();
+        BigDecimal balance = new BigDecimal("1000.00");
+        for (int paid = 0; paid < 60; paid++) {
+            balance = balance.add(balance.movePointLeft(2).setScale(2, RoundingMode.HALF_UP))
+                    .subtract(BigDecimal.valueOf(20));
+        }
+        assertThat(RunningCluster.rows("SELECT b60 FROM '" + output + "/result/*.parquet'"))
+                .containsExactly(balance.toString());
+        validSqlRuns("SELECT b0" + months(12, ", " + month) + " FROM " + loan, "grows too large");
+    }
+
+    private static String months(int count, String month) {
+        return IntStream.range(0, count).mapToObj(n -> month.formatted(n, n + 1)).collect(Collectors.joining());
     }
 
     @Test
