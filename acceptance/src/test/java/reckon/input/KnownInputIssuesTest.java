@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
@@ -225,6 +226,15 @@ class KnownInputIssuesTest {
         Files.copy(resource("nested-wide-decimal.parquet"), root.resolve("a.parquet"));
         ExpectedToFail.because(
                 "nested columns are left to DuckDB",
+                () -> assertThatCode(() -> rows("a.parquet")).doesNotThrowAnyException());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nested-split-decimal.parquet", "split-uuid.parquet"})
+    void valuesOfAFixedLengthAreReadFromSplitStreams(String name) throws Exception {
+        Files.copy(resource(name), root.resolve("a.parquet"));
+        ExpectedToFail.because(
+                "nested columns and rare types are left to DuckDB, which splits only numbers",
                 () -> assertThatCode(() -> rows("a.parquet")).doesNotThrowAnyException());
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
+import org.brotli.dec.BrotliInputStream;
 
 /** Parquet's compression codecs, by their numbers in the format. */
 final class Codecs {
@@ -14,6 +15,7 @@ final class Codecs {
 
     static final int SNAPPY = 1;
     private static final int GZIP = 2;
+    private static final int BROTLI = 4;
     private static final int LZ4_HADOOP = 5;
     private static final int ZSTD = 6;
     private static final int LZ4_RAW = 7;
@@ -26,7 +28,7 @@ final class Codecs {
 
     static boolean supports(int codec) {
         return switch (codec) {
-            case UNCOMPRESSED, SNAPPY, GZIP, LZ4_HADOOP, ZSTD, LZ4_RAW -> true;
+            case UNCOMPRESSED, SNAPPY, GZIP, BROTLI, LZ4_HADOOP, ZSTD, LZ4_RAW -> true;
             default -> false;
         };
     }
@@ -51,7 +53,8 @@ final class Codecs {
                     hasHadoopsFrames(ByteBuffer.wrap(input, start, available), length)
                             ? hadoopLz4(ByteBuffer.wrap(input, start, available), target, offset, length)
                             : Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
-                case GZIP -> gunzip(new ByteArrayInputStream(input, start, available), target, offset, length);
+                case GZIP -> readAll(new GZIPInputStream(new ByteArrayInputStream(input, start, available), 64 << 10), target, offset, length);
+                case BROTLI -> readAll(new BrotliInputStream(new ByteArrayInputStream(input, start, available)), target, offset, length);
                 default -> {
                     System.arraycopy(input, start, target, offset, Math.min(available, length));
                     yield available;
@@ -93,8 +96,8 @@ final class Codecs {
         return produced;
     }
 
-    private static int gunzip(InputStream stored, byte[] target, int offset, int length) throws IOException {
-        try (InputStream plain = new GZIPInputStream(stored, 64 << 10)) {
+    private static int readAll(InputStream plain, byte[] target, int offset, int length) throws IOException {
+        try (plain) {
             int produced = plain.readNBytes(target, offset, length);
             // Reading on to the end is what checks gzip's own checksum.
             return plain.read() < 0 ? produced : -1;

@@ -36,7 +36,7 @@ class ParquetScanTest extends InputFixture {
             """;
 
     @ParameterizedTest
-    @CsvSource({"snappy, v1", "zstd, v2", "gzip, v1", "lz4_raw, v2", "uncompressed, v1"})
+    @CsvSource({"snappy, v1", "zstd, v2", "gzip, v1", "brotli, v1", "brotli, v2", "lz4_raw, v2", "uncompressed, v1"})
     void readsFlatColumnsItselfWithDuckDbsTypesAndValues(String codec, String version) throws Exception {
         input.copy(
                 FLAT_TYPES + " FROM range(9000) t(i)",
@@ -63,6 +63,16 @@ class ParquetScanTest extends InputFixture {
         for (int every : new int[] {2, 37, 701}) {
             assertFiltered(source, every);
         }
+    }
+
+    @Test
+    void readsSplitAndWideDecimalsInBrotli() throws Exception {
+        fixture("pyarrow-brotli");
+        Source source = input.pin("a.parquet");
+        assertThat(input.scan(source))
+                .isEqualTo(input.expected(
+                        source,
+                        "SELECT cents, cents, cents FROM (SELECT if(i % 4 = 1, NULL, (i * 137 - 9000) * 0.01) AS cents FROM range(1500) t(i))"));
     }
 
     @Test
@@ -126,7 +136,7 @@ class ParquetScanTest extends InputFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"id", "file_row_number"})
-    void leavesNestedColumnsAndOtherCodecsToDuckDbPieceByPiece(String name) throws Exception {
+    void leavesNestedColumnsAndRareTypesToDuckDbPieceByPiece(String name) throws Exception {
         String query = "SELECT -i AS " + name + ", [i, NULL] AS list, TIME '10:00' AS noon FROM range(5000) t(i)";
         input.copy(query, "odd [1]*.parquet", "ROW_GROUP_SIZE 2048");
         input.copy(query, "odd 1.parquet", "ROW_GROUP_SIZE 2048", "COMPRESSION brotli");

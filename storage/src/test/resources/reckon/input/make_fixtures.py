@@ -71,6 +71,23 @@ pq.write_table(
     **small,
 )
 
+amounts = {
+    name: column(kind, lambda i: decimal.Decimal(i * 137 - 9000) / 100, 4)
+    for name, kind in [
+        ("price", pa.decimal128(12, 2)),
+        ("total", pa.decimal128(38, 2)),
+        ("wide", pa.decimal256(50, 2)),
+    ]
+}
+pq.write_table(
+    pa.table(amounts),
+    "pyarrow-brotli.parquet",
+    compression="brotli",
+    use_dictionary=False,
+    column_encoding={"price": "BYTE_STREAM_SPLIT", "total": "BYTE_STREAM_SPLIT"},
+    **small,
+)
+
 spark = (
     SparkSession.builder.master("local[1]")
     .config("spark.ui.enabled", "false")
