@@ -3,6 +3,7 @@ package reckon.cli;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
+import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
 
@@ -19,8 +21,9 @@ import reckon.plan.StagePlan;
  *
  * @param names of the columns
  * @param filter passes the rows that any of its scans' filters does
+ * @param opens leaves out the files of earlier runs whose bounds rule out the filter
  */
-record PlannedScans(Set<String> names, Expr filter) {
+record PlannedScans(Set<String> names, Expr filter, Predicate<Source.PinnedFile> opens) {
     /** Empty if the pipeline has no plan. */
     static Optional<PlannedScans> of(SourceSpec spec, Supplier<StagePlan> planning) {
         StagePlan plan;
@@ -48,7 +51,20 @@ record PlannedScans(Set<String> names, Expr filter) {
                         .flatMap(scan -> scan.columns().stream())
                         .map(Column::name)
                         .collect(Collectors.toSet()),
-                filter));
+                filter,
+                opened(spec, plan)));
+    }
+
+    private static Predicate<Source.PinnedFile> opened(SourceSpec spec, StagePlan plan) {
+        List<Source> sources = Lists.filter(plan.sources(), source -> source.spec().equals(spec));
+        if (!spec.published() || spec.readsClaims() || sources.isEmpty()) {
+            return _ -> true;
+        }
+        Set<String> paths = sources.stream()
+                .flatMap(source -> source.files().stream())
+                .map(Source.PinnedFile::path)
+                .collect(Collectors.toSet());
+        return file -> paths.contains(file.path());
     }
 
     /** At least one, since a file cannot have only rows. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -189,19 +190,20 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private String copyOf(Source source) {
         List<Column> all = source.columns();
         try {
-            return copyOf(source, all, all, Expr.Literal.TRUE);
+            return copyOf(source, all, all, Expr.Literal.TRUE, _ -> true);
         } catch (ReckonException bad) {
-            // A run minds a bad value only in the columns that it reads, and in the rows that pass its filters.
+            // A run minds a bad value only in the files and columns that it reads, and in the rows that pass its filters.
             PlannedScans scans = PlannedScans.of(source.spec(), plan).orElseThrow(() -> bad);
-            return copyOf(source, all, scans.among(all), scans.filter());
+            return copyOf(source, all, scans.among(all), scans.filter(), scans.opens());
         }
     }
 
-    private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter) {
+    private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter, Predicate<Source.PinnedFile> opens) {
         List<String> files = Parallel.map(
                 IntStream.range(0, source.files().size())
                         .filter(file -> !source.spec().isTable()
                                 || source.files().get(file).pieces() > 0)
+                        .filter(file -> opens.test(source.files().get(file)))
                         .boxed()
                         .toList(),
                 Runtime.getRuntime().availableProcessors(),
