@@ -31,6 +31,10 @@ class DifferingColumnsTest extends InputFixture {
             delimiter = '~',
             value = {
                 "1234567.25::DECIMAL(9,2)~1.005::DECIMAL(9,3)~DECIMAL(10,3)",
+                "-12.25::DECIMAL(38,2)~1.005::DECIMAL(38,3)~DECIMAL(38,3)",
+                "-12.25::DECIMAL(38,2)~1.0005::DECIMAL(18,4)~DECIMAL(38,4)",
+                "5000000000~0.5::DECIMAL(38,20)~DECIMAL(38,20)",
+                "[-12.25::DECIMAL(38,2)]~[1.005::DECIMAL(38,3)]~DECIMAL(38,3)[]",
                 "1::INTEGER~5000000000~BIGINT",
                 "-1::INTEGER~4000000000::UINTEGER~BIGINT",
                 "1::INTEGER~0.5::DECIMAL(4,1)~DECIMAL(11,1)",
@@ -56,6 +60,17 @@ class DifferingColumnsTest extends InputFixture {
         input.copy("SELECT 2::BIGINT AS v", "n.parquet");
         input.copy("SELECT 0.5::DOUBLE AS v", odd);
         assertFails(DATA, () -> input.scan(input.pin("*.parquet")), odd, "\"v\"", "DOUBLE", "BIGINT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "[%s]"})
+    void aDecimalWithoutRoomForAnotherFilesScaleIsRefused(String shape) throws Exception {
+        input.copy("SELECT " + shape.formatted("0.005::DECIMAL(38,3)") + " AS v", "fine.parquet");
+        String most = "9".repeat(35);
+        input.copy("SELECT " + shape.formatted(most + "::DECIMAL(38,2)") + " AS v", "large.parquet");
+        assertThat(input.scan(input.pin("*.parquet"))).hasSize(2);
+        input.copy("SELECT " + shape.formatted("(" + most + " + 1)::DECIMAL(38,2)") + " AS v", "large.parquet");
+        assertFails(DATA, () -> input.scan(input.pin("*.parquet")), "large.parquet", "column v", "1" + "0".repeat(35));
     }
 
     @Test

@@ -155,6 +155,10 @@ public final class Conversion {
             String inexact = "%1$s <> trunc(%1$s) OR abs(%1$s) >= %2$d".formatted(value, FIRST_INEXACT_DOUBLE);
             return cast(unless(inexact, value, "is a DOUBLE that is no exact " + to), Type.BIGINT);
         }
+        if (from.isExact() && to.kind() == Kind.DECIMAL && from.scale() < to.scale()) {
+            String tooLarge = "%1$s IS NOT NULL AND TRY_CAST(%1$s AS %2$s) IS NULL".formatted(value, to.sql());
+            return unless(tooLarge, value, "does not fit " + to + ", and no decimal has more than 38 digits");
+        }
         return from.kind() == Kind.BLOB && to.kind() == Kind.VARCHAR ? "decode(" + cast(value, from) + ")" : value;
     }
 

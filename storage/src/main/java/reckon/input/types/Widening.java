@@ -44,7 +44,7 @@ public final class Widening {
         return switch (to.kind()) {
             case DECIMAL ->
                 (kind == Kind.DOUBLE && to.equals(WHOLE))
-                        || (from.scale() <= to.scale() && wholeDigits(from) <= wholeDigits(to));
+                        || (from.scale() <= to.scale() && wholeDigits(from) <= mostWholeDigitsFor(to));
             case DOUBLE -> kind == Kind.FLOAT || (kind != Kind.DECIMAL && wholeDigits(from) <= 10);
             case LIST, MAP ->
                 kind == to.kind()
@@ -59,6 +59,11 @@ public final class Widening {
                                         kinds -> kinds.contains(kind) && kinds.indexOf(kind) < kinds.indexOf(to.kind()))
                         || (UNSIGNED.contains(kind) && UNSIGNED.indexOf(kind) < SIGNED.indexOf(to.kind()));
         };
+    }
+
+    /** Every sum has 38 digits, whatever its values, and no type is wider. So such a decimal takes any exact number that it can hold. */
+    private static int mostWholeDigitsFor(Type decimal) {
+        return decimal.width() == MAX_DECIMAL_DIGITS ? MAX_DECIMAL_DIGITS : wholeDigits(decimal);
     }
 
     /** In a table, the field's type says whether a time has a zone, and an unsigned integer fits value by value. */
