@@ -45,6 +45,12 @@ class NotationsTest {
         write("alike.csv", "express,tariff,day\nt,7.0,12/31/26\nf,NaN,12/30/26\n");
         write("flag-1.csv", "id,paid\n1,t\n2,f\n");
         write("flag-2.csv", "id,paid\n3,True\n4,False\n");
+        write("exponents.csv", """
+                id,whole,amount,alike,upper,shelf,bin,part
+                1,9,9.5,100,9,1E2,007,1A3
+                2,10,10.25,200,10,2E5,1e3,12E4
+                3,1e3,12.5e3,1e3,25E2,100,12,7
+                """);
         write("nan-1.csv", "id,tariff\n1,7.0\n");
         write("nan-2.csv", "id,tariff\n2,NaN\n");
     }
@@ -129,6 +135,22 @@ class NotationsTest {
             """)
     void aPipelineThatMissesNothingRuns(String ids, String from) {
         assertThat(idsOf(from)).containsExactlyInAnyOrder(ids.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"whole", "amount", "alike", "upper"})
+    void numbersBesideAnExponentAreNotOrderedAsText(String column) {
+        String greatest = " ORDER BY " + column + " DESC LIMIT 1";
+        assertThatThrownBy(() -> idsOf("'exponents.csv'" + greatest))
+                .hasMessageContainingAll('"' + column + "\" is text", "Declare the type");
+        assertThat(idsOf("read_csv('exponents.csv', types = {" + column + ": 'DOUBLE'})" + greatest))
+                .containsExactly("3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"shelf, 2", "bin, 2", "part, 3"})
+    void codesWithAnEAreOrderedAsText(String column, String last) {
+        assertThat(idsOf("'exponents.csv' ORDER BY " + column + " DESC LIMIT 1")).containsExactly(last);
     }
 
     private List<String> idsOf(String from) {

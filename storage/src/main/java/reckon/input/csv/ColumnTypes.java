@@ -33,8 +33,11 @@ public final class ColumnTypes {
     private static final Pattern AMOUNT = Pattern.compile(
             "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?(\\h?[-)%\\p{Sc}]|\\h\\p{L}{1,4})?");
 
-    /** As spreadsheets, R and Python write a large number. Its last digits may be lost, but it is no code as 1E2 is. */
-    private static final Pattern EXPONENT = Pattern.compile("-?\\d(\\.\\d+[eE]\\+?|[eE]\\+)\\d+");
+    /** As programs write a large number. Its last digits may be lost. */
+    private static final Pattern EXPONENT = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?[eE]\\+?\\d+");
+
+    /** Among texts that all have its length, 1E2 is a code and no such number. */
+    private static final Pattern CODE_WITH_E = Pattern.compile("\\d+E\\d+");
 
     /** A day, month or time that needs a format: 04.01.27, Jan 4, 2027, Jan-27, 12/2026, 25:10, or one with a zone. */
     private static final Pattern DATE = Pattern.compile(
@@ -153,13 +156,14 @@ public final class ColumnTypes {
         int respelt = 0;
         int odd = 0;
         int exponents = 0;
+        boolean oneLength = texts.stream().map(String::length).distinct().count() == 1;
         for (String text : new HashSet<>(texts)) {
             if (WORD.matcher(text).matches() && !text.matches("(?i)true|false")) {
                 words++;
             } else if (!detection.typeOf(List.of(text)).equals(Type.VARCHAR)) {
                 values++;
                 respelt += TextReason.AS_IN_SQL.test(text) ? 0 : 1;
-            } else if (EXPONENT.matcher(text).matches()) {
+            } else if (EXPONENT.matcher(text).matches() && !(oneLength && CODE_WITH_E.matcher(text).matches())) {
                 values++;
                 exponents++;
             } else if (AMOUNT.matcher(text).matches() || DATE.matcher(text).matches()) {
