@@ -150,7 +150,8 @@ class NotationsTest {
     @ParameterizedTest
     @CsvSource({"shelf, 2", "bin, 2", "part, 3"})
     void codesWithAnEAreOrderedAsText(String column, String last) {
-        assertThat(idsOf("'exponents.csv' ORDER BY " + column + " DESC LIMIT 1")).containsExactly(last);
+        assertThat(idsOf("'exponents.csv' ORDER BY " + column + " DESC LIMIT 1"))
+                .containsExactly(last);
     }
 
     private List<String> idsOf(String from) {

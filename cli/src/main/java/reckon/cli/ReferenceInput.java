@@ -192,13 +192,15 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         try {
             return copyOf(source, all, all, Expr.Literal.TRUE, _ -> true);
         } catch (ReckonException bad) {
-            // A run minds a bad value only in the files and columns that it reads, and in the rows that pass its filters.
+            // A run minds a bad value only in the files and columns that it reads, and in the rows that pass its
+            // filters.
             PlannedScans scans = PlannedScans.of(source.spec(), plan).orElseThrow(() -> bad);
             return copyOf(source, all, scans.among(all), scans.filter(), scans.opens());
         }
     }
 
-    private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter, Predicate<Source.PinnedFile> opens) {
+    private String copyOf(
+            Source source, List<Column> all, List<Column> read, Expr filter, Predicate<Source.PinnedFile> opens) {
         List<String> files = Parallel.map(
                 IntStream.range(0, source.files().size())
                         .filter(file -> !source.spec().isTable()

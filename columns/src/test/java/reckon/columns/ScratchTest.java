@@ -10,8 +10,12 @@ class ScratchTest {
     @Test
     void aLongFormulaOverFewRowsHoldsNoFullArrayForEachStep() {
         try (Scratch scratch = Scratch.open()) {
-            List<long[]> steps = Stream.generate(() -> scratch.longs(8)).limit(2_000).toList();
-            assertThat(steps.stream().mapToLong(array -> (long) array.length * Long.BYTES).sum()).isLessThan(40 << 20);
+            List<long[]> steps =
+                    Stream.generate(() -> scratch.longs(8)).limit(2_000).toList();
+            assertThat(steps.stream()
+                            .mapToLong(array -> (long) array.length * Long.BYTES)
+                            .sum())
+                    .isLessThan(40 << 20);
         }
     }
 }

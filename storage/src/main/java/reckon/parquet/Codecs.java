@@ -53,8 +53,18 @@ final class Codecs {
                     hasHadoopsFrames(ByteBuffer.wrap(input, start, available), length)
                             ? hadoopLz4(ByteBuffer.wrap(input, start, available), target, offset, length)
                             : Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
-                case GZIP -> readAll(new GZIPInputStream(new ByteArrayInputStream(input, start, available), 64 << 10), target, offset, length);
-                case BROTLI -> readAll(new BrotliInputStream(new ByteArrayInputStream(input, start, available)), target, offset, length);
+                case GZIP ->
+                    readAll(
+                            new GZIPInputStream(new ByteArrayInputStream(input, start, available), 64 << 10),
+                            target,
+                            offset,
+                            length);
+                case BROTLI ->
+                    readAll(
+                            new BrotliInputStream(new ByteArrayInputStream(input, start, available)),
+                            target,
+                            offset,
+                            length);
                 default -> {
                     System.arraycopy(input, start, target, offset, Math.min(available, length));
                     yield available;

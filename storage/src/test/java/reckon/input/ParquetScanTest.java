@@ -70,9 +70,10 @@ class ParquetScanTest extends InputFixture {
         fixture("pyarrow-brotli");
         Source source = input.pin("a.parquet");
         assertThat(input.scan(source))
-                .isEqualTo(input.expected(
-                        source,
-                        "SELECT cents, cents, cents FROM (SELECT if(i % 4 = 1, NULL, (i * 137 - 9000) * 0.01) AS cents FROM range(1500) t(i))"));
+                .isEqualTo(
+                        input.expected(
+                                source,
+                                "SELECT cents, cents, cents FROM (SELECT if(i % 4 = 1, NULL, (i * 137 - 9000) * 0.01) AS cents FROM range(1500) t(i))"));
     }
 
     @Test

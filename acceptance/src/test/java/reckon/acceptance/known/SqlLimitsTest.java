@@ -80,7 +80,9 @@ class SqlLimitsTest {
     }
 
     private static String months(int count, String month) {
-        return IntStream.range(0, count).mapToObj(n -> month.formatted(n, n + 1)).collect(Collectors.joining());
+        return IntStream.range(0, count)
+                .mapToObj(n -> month.formatted(n, n + 1))
+                .collect(Collectors.joining());
     }
 
     @Test

@@ -41,7 +41,8 @@ class ChangedTablesTest {
             Path out = office.input.resolve("after-" + day);
             reference(report + day, out).expect(0);
             String fees = Integer.toString(2 - day);
-            assertThat(RunningCluster.rows("FROM '" + out + "/shown/*.parquet'")).containsExactly(fees);
+            assertThat(RunningCluster.rows("FROM '" + out + "/shown/*.parquet'"))
+                    .containsExactly(fees);
             assertThat(RunningCluster.table(office.publish("after-" + day, report + day), "shown"))
                     .containsExactly(fees);
         }
@@ -51,6 +52,13 @@ class ChangedTablesTest {
 
     private Reckon.Result reference(String sql, Path out) throws IOException {
         return Reckon.call(
-                "reference", office.file(sql), "--input", office.input, "--out", out, "--warehouse", office.warehouse());
+                "reference",
+                office.file(sql),
+                "--input",
+                office.input,
+                "--out",
+                out,
+                "--warehouse",
+                office.warehouse());
     }
 }

@@ -163,7 +163,8 @@ public final class ColumnTypes {
             } else if (!detection.typeOf(List.of(text)).equals(Type.VARCHAR)) {
                 values++;
                 respelt += TextReason.AS_IN_SQL.test(text) ? 0 : 1;
-            } else if (EXPONENT.matcher(text).matches() && !(oneLength && CODE_WITH_E.matcher(text).matches())) {
+            } else if (EXPONENT.matcher(text).matches()
+                    && !(oneLength && CODE_WITH_E.matcher(text).matches())) {
                 values++;
                 exponents++;
             } else if (AMOUNT.matcher(text).matches() || DATE.matcher(text).matches()) {
