@@ -21,6 +21,12 @@ final class Retirements {
         if (run.retention() != Retention.KEPT) {
             return new Reply.Changed(run);
         }
+        if (run.state() == Run.State.COMMITTED) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "Run '%s' is committed and not published yet, and `reckon status` says what it waits for. Retire it once it is published, or give it up with `reckon void %1$s`."
+                            .formatted(key));
+        }
         Optional<String> use = forget ? Optional.empty() : useOf(run);
         if (use.isPresent()) {
             return new Refused(

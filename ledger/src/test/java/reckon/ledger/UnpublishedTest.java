@@ -58,6 +58,16 @@ class UnpublishedTest {
     }
 
     @Test
+    void itIsRetiredOnlyOnceItIsPublished() {
+        ledger.assertRefused(new Command.Retire("monday", true), "not published yet", "reckon void monday");
+        assertThat(ledger.run("monday").retention()).isEqualTo(Retention.KEPT);
+
+        ledger.apply(new Command.MarkPublished(id, null));
+        ledger.apply(new Command.Retire("monday", true));
+        assertThat(ledger.run("monday").retention()).isEqualTo(Retention.RETIRING);
+    }
+
+    @Test
     void voidRunKeepsItsKeyButNeitherItsNumbersNorItsNightAlsoInARebuiltLedger() {
         Receipt receipt = ledger.view().unpublished().getFirst().receipt();
         ledger.apply(new Command.MarkVoid(id, mark(1, 2), false));

@@ -231,13 +231,17 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         return services.majority().read(find);
     }
 
+    /** The caller may have seen the manifest a moment before the ledger calls the run published. */
+    private void awaitPublication(Leadership leader, String key) {
+        var _ = awaitEnd(
+                leader, view -> view.run(key).filter(run -> run.state() == Run.State.COMMITTED), LONGEST_PUBLICATION);
+    }
+
     private Optional<Output> output(String key) {
         // A ledger that is behind its warehouse would deny runs that are published.
         Leadership leader = leadership.get();
         leader.publisher().requireInStep();
-        // The caller may have seen the manifest a moment before the ledger calls the run published.
-        var _ = awaitEnd(
-                leader, view -> view.run(key).filter(run -> run.state() == Run.State.COMMITTED), LONGEST_PUBLICATION);
+        awaitPublication(leader, key);
         RunChecks checks = leader.admission().checks;
         return leader.publisher().reading(() -> checkedOutput(key, checks));
     }
@@ -325,6 +329,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         boolean forget =
                 !request.body().isBlank() && request.bodyAs(Retirement.class).forget();
         leader.publisher().requireInStep();
+        awaitPublication(leader, request.argument());
         Majority majority = services.majority();
         if (majority.require(new Command.Retire(request.argument(), forget)) instanceof Reply.Changed(Run before)
                 && before.retention() == Retention.RETIRED) {

@@ -118,6 +118,7 @@ class LostStagingTest {
                     .doesNotContain("Nothing can be published");
             assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
                     .hasMessageContaining("cannot be made void");
+            assertThat(cluster.call("retire", "monday").expect(2).err()).contains("reckon void monday");
 
             assertThat(cluster.call("void", "monday").expect(0).out()).contains("used no numbers");
             assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(1);

@@ -7,7 +7,6 @@ import reckon.coordinator.Majority;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Retention;
 import reckon.plan.index.Amendment;
 
 /**
@@ -20,7 +19,7 @@ public record AbandonedAdoptions(Majority majority, Set<String> awaited) impleme
     public List<Run> due(LedgerView view) {
         return view
                 .published()
-                .matching(AbandonedAdoptions.class, (_, run) -> run.buildsClaims() && run.retention() == Retention.KEPT)
+                .matching(AbandonedAdoptions.class, (_, run) -> run.buildsClaims() && run.hasTables())
                 .stream()
                 .filter(run -> !awaited.contains(run.key()) && !isUsed(run, view))
                 .toList();
