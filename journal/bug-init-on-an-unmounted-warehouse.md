@@ -23,6 +23,6 @@ operator who says it wrongly, with the commands of the first installation. A sec
 
 **Left.** New or read-only credentials with an empty S3 prefix, or with a folder that someone has made, are the same bytes as a first installation. Only `--last-seen` tells them apart.
 A second reading found no sign either: the old workers and clients cannot reach coordinators with new credentials, and another warehouse in the same bucket is ordinary.
-The proof does not cover a prefix into which a restore has so far copied only data, and neither a manifest nor an entry. That could be told apart, and was not tried.
+A place into which a restore has copied anything but the identity [is told apart](bug-init-during-a-restore.md).
 
 **Test.** `WarehouseIdentityTest.coordinatorsThatAreSetUpAfresh...` and `.norDoThoseWhoseCredentials...`.

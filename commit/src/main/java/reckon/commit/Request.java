@@ -49,6 +49,8 @@ public sealed interface Request<T> {
 
     record ReadContents() implements Request<Contents> {}
 
+    record HasTraces() implements Request<Boolean> {}
+
     record PlacesBeyond(List<String> keys) implements Request<Contents> {}
 
     record RetiredBeyond(List<String> keys) implements Request<Contents> {}

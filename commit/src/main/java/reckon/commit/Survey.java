@@ -29,6 +29,7 @@ import reckon.warehouse.Logbook;
  * @param failures the ids of the runs whose failure the warehouse has recorded
  * @param revived one of those that the ledger has open, or has committed without an entry
  * @param lacking how the place differs, if it lacks the ledger's latest entry; else empty
+ * @param hasTraces whether runs have left files in a place where this ledger would otherwise found a warehouse
  */
 public record Survey(
         String address,
@@ -40,7 +41,8 @@ public record Survey(
         List<String> missing,
         Set<String> failures,
         Optional<Run> revived,
-        String lacking) {
+        String lacking,
+        boolean hasTraces) {
     static final String RECOVER = "`reckon coordinator recover`";
     static final String ACCEPT_LOSS = "`reckon coordinator recover --accept-loss`";
     /** The note of a ledger that has found another's warehouse before it had its own, and so is not the first. */
@@ -92,11 +94,18 @@ public record Survey(
         Later<String> lacking = known == null || reaches(found.logbook().last(), known)
                 ? Later.of("")
                 : term.ask(new Request.DescribeAgainst(known));
-        return missing.then(keys -> revived.then(run -> lacking.map(how -> new Survey(
+        boolean isFounder = known == null
+                && term.read(view -> view.remembered(MET_A_WAREHOUSE)).isEmpty()
+                && term.effects.isFounder();
+        // A ledger of release 0.1.0 has runs before it has a logbook. A refused submission has no digest, and leaves nothing.
+        Later<Boolean> traces = isFounder
+                        && found.logbook().last() == null
+                        && runs.stream().allMatch(run -> run.digest().isEmpty())
+                ? term.ask(new Request.HasTraces())
+                : Later.of(false);
+        return missing.then(keys -> revived.then(run -> lacking.then(how -> traces.map(hasTraces -> new Survey(
                 term.warehouseAddress,
-                known == null
-                        && term.read(view -> view.remembered(MET_A_WAREHOUSE)).isEmpty()
-                        && term.effects.isFounder(),
+                isFounder,
                 known,
                 runs,
                 found.logbook(),
@@ -104,7 +113,8 @@ public record Survey(
                 keys,
                 found.failures(),
                 run,
-                how))));
+                how,
+ hasTraces)))));
     }
 
     private static boolean reaches(Logbook.@Nullable Entry last, WarehouseMark known) {
@@ -133,6 +143,7 @@ public record Survey(
     boolean meetsAnothersWarehouse(LedgerView view) {
         return isFounder
                 && (!contents.receipts().isEmpty()
+                        || hasTraces
                         || logbook.entries().stream()
                                 .anyMatch(entry -> !entry.ledgerId().equals(view.ledgerId())));
     }
@@ -241,9 +252,9 @@ public record Survey(
             return Optional.of("the warehouse %s lacks every published run, such as '%s'%s"
                     .formatted(address, missing.getLast(), WAY_ON));
         }
-        return isFounder
+        return isFounder && !hasTraces
                 ? Optional.empty()
-                : Optional.of("the warehouse %s is empty or not mounted, and this ledger may not be its first%s"
+                : Optional.of("the warehouse %s is empty, not mounted or only partly restored, and this ledger may not be its first%s"
                         .formatted(address, WAY_ON));
     }
 

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -260,6 +261,45 @@ class CustodyOnEachStoreTest {
                     .isEmpty();
             assertThat(door.faults).hasPositiveValue();
             assertThatThrownBy(() -> new Logbook(refused).read(null)).matches(S3Store::isForbidden);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, /monday/bills/part-00003.parquet",
+        "false, /.reckon/account-0a.bin",
+        "false, /.reckon/claims/ids/id=7/_files",
+        "true, .data/id-1-a/bills/rows.parquet",
+        "true, .data/.reckon/account-0a.bin",
+        "true, .data/.reckon/claims/ids/id=7/_files"
+    })
+    void aNewLedgerFoundsNoWarehouseWhereARestoreHasBegun(boolean onS3, String restored) throws Exception {
+        Shelf shelf = shelf(onS3);
+        shelf.write(shelf.address() + restored, "restored");
+        try (Keeper fresh = Keeper.founding(root.resolve("ledger"), shelf)) {
+            assertThat(fresh.problem()).contains("only partly restored", "--accept-loss");
+            assertThatThrownBy(() -> fresh.recover(false)).hasMessageContaining("only partly restored");
+            assertThat(new Logbook(shelf.open()).identity()).isEmpty();
+
+            fresh.recover(true);
+            assertThat(fresh.bill("first")).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, /README.txt /exports/2026/part-00000-7f.snappy.parquet /.reckon/draft-0a /.reckon/.nfs0001, /.reckon/",
+        "true, /README.txt .data/README.txt .data/.reckon/probes/7 .old/a/b, .data/.reckon/"
+    })
+    void butItDoesBesideStrayFilesAndAfterAFoundingThatWasCutShort(boolean onS3, String strays, String records)
+            throws Exception {
+        Shelf shelf = shelf(onS3);
+        for (String stray : strays.split(" ", -1)) {
+            shelf.write(shelf.address() + stray, "");
+        }
+        shelf.write(shelf.address() + records + "identity.json", "{\"format\":5,\"id\":\"own\"}");
+        try (Keeper fresh = Keeper.founding(root.resolve("ledger"), shelf)) {
+            assertThat(fresh.bill("first")).isEqualTo(1);
         }
     }
 

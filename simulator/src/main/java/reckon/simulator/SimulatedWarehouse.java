@@ -86,6 +86,7 @@ final class SimulatedWarehouse {
             case Request.Amend(var last, var batches) -> append(last, last.series(), null, batches, term);
             case Request.ReadContents _ ->
                 new Contents(Lists.join(visibleBeyond(List.of()), List.copyOf(tombstonesByKey.values())), List.of());
+            case Request.HasTraces _ -> !visibleByKey.isEmpty();
             case Request.PlacesBeyond(var keys) -> new Contents(visibleBeyond(keys), List.of());
             case Request.RetiredBeyond(var keys) ->
                 new Contents(

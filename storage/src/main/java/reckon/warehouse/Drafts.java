@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /** Files that live for a moment, while a record or a probe is linked into place. A node that dies then leaves them. */
 final class Drafts {
-    private static final String PREFIX = "draft-";
+    static final String PREFIX = "draft-";
 
     interface Use<T> {
         T of(Path draft) throws IOException;

@@ -404,6 +404,29 @@ final class FolderWarehouse implements Warehouse {
     }
 
     @Override
+    public boolean hasTraces() {
+        if (records().names("").stream().anyMatch(name -> Logbook.showsUse(name) && !name.startsWith(Drafts.PREFIX))) {
+            return true;
+        }
+        try {
+            for (Path run : foldersIn(layout.warehouse())) {
+                for (Path table : foldersIn(run)) {
+                    if (disk.list(table).stream().anyMatch(file -> Names.isPart(String.valueOf(file.getFileName())))) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            throw ReckonException.of("list " + layout.warehouse(), e);
+        }
+    }
+
+    private List<Path> foldersIn(Path folder) throws IOException {
+        return Lists.filter(disk.list(folder), child -> Files.isDirectory(child) && Files.isReadable(child));
+    }
+
+    @Override
     public void collect(Function<String, RunFate> fateOfRunId) {
         try {
             List<Path> listing = disk.list(layout.staging());

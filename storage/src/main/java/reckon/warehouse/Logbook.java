@@ -135,6 +135,11 @@ public final class Logbook {
         return record.equals(IDENTITY) || record.startsWith(PREFIX);
     }
 
+    /** A founding that was cut short leaves the identity alone. Names with a dot in front are other programs'. */
+    static boolean showsUse(String record) {
+        return !record.isEmpty() && !record.equals(IDENTITY) && !record.startsWith(".");
+    }
+
     /** Empty for a place that no ledger has taken yet. */
     public Optional<String> identity() {
         return records.parse(IDENTITY, in -> parseIdentity(in.readAllBytes())).map(identity -> {

@@ -70,6 +70,10 @@ final class Names {
         return paths;
     }
 
+    static boolean isPart(String fileName) {
+        return fileName.matches("part-[0-9]{5,}\\.parquet");
+    }
+
     static String unique() {
         return HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     }

@@ -32,6 +32,8 @@ final class S3Warehouse implements Warehouse {
     /** Their names are used again, since a store may forbid deletion. But it takes the writes to one name in turn, and all workers may start at once. */
     private static final int PROBES = 1024;
 
+    private static final String PROBES_FOLDER = "probes";
+
     /** A placeholder is the marker of this run id. Readers pass over it as over any marker, but it gives way to a run. */
     private static final String NO_RUN = "";
 
@@ -240,6 +242,15 @@ final class S3Warehouse implements Warehouse {
         return Contents.read(names, name -> read(layout.warehouse().resolve(name + "/" + Manifest.FILE_NAME), false));
     }
 
+    @Override
+    public boolean hasTraces() {
+        int start = layout.records().folderPrefix().length();
+        return store.listFolders(layout.data()).stream().anyMatch(name -> !name.equals(Records.FOLDER))
+                || store.children(layout.records())
+                        .map(key -> key.substring(start))
+                        .anyMatch(name -> Logbook.showsUse(name) && !name.equals(PROBES_FOLDER + "/"));
+    }
+
     /** These files are the published data itself, so the ledger and the manifests must both call a file waste. */
     @Override
     public void collect(Function<String, RunFate> fateOfRunId) {
@@ -356,7 +367,7 @@ final class S3Warehouse implements Warehouse {
     public void checkWritable() {
         // The answer that it exists shows the permission too.
         var _ = records()
-                .within("probes")
+                .within(PROBES_FOLDER)
                 .create(Integer.toString(ThreadLocalRandom.current().nextInt(PROBES)), new byte[1]);
     }
 

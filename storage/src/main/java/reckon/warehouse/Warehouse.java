@@ -149,6 +149,9 @@ public interface Warehouse {
         return contents.receipts();
     }
 
+    /** Whether it has a file of any run, or a record beyond those of a founding. A restore may bring these first. */
+    boolean hasTraces();
+
     /** Deletes the staged files that no run will ever publish, and never those of an open run. */
     void collect(Function<String, RunFate> fateOfRunId);
 

@@ -29,6 +29,7 @@ record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) 
             case Request.Append append -> logbook.append(append.last(), append.series(), append.run());
             case Request.Amend(var last, var batches) -> logbook.amend(last, batches);
             case Request.ReadContents _ -> warehouse.contents();
+            case Request.HasTraces _ -> warehouse.hasTraces();
             case Request.PlacesBeyond(var keys) -> warehouse.placesBeyond(keys);
             case Request.RetiredBeyond(var keys) -> warehouse.retiredBeyond(keys);
             case Request.MissingRuns(var runs, var contents) -> missing.compare(runs, contents, warehouse);
