@@ -9,13 +9,16 @@ One read `claimed` of an index that a run without a plan was the first to declar
 
 **Fix.** A run without a plan may declare any index, as it may already write any table. Later runs wait behind it anyway, so that holds up nothing more.
 
-**Open: the column.** The simple rule is to queue every request that fails to bind while an open run writes under one of its paths. I decided against it without building it. A report with a
+**The column.** The simple rule is to queue every request that fails to bind while an open run writes under one of its paths. I decided against it without building it. A report with a
 misspelt column would then wait for the whole night to be told so, and all later runs would wait behind it, which is both commoner and worse than a refusal that a repeat mends.
-The exact fix needs the columns of open runs.
+
+I first thought that the exact fix needs a new stored field. But the ledger has each open run's plan, and that has its tables' columns. `AwaitedColumns` queues a request if its error names a column, or
+a struct's field, that such a table has and its source lacks. The name in the error is not enough, since DuckDB also lists the columns that it does know. Behind a run without a plan, any error about a column waits.
+A wrong yes only puts the refusal off until the turn. The cost is that a failed binding decodes the plans of the open runs that write under its paths, and that such a report holds up later runs, as below.
 
 **Open: it holds up later runs.** All of its paths are now known at admission, so it could let runs pass that write under none of them. That was not built. Its tables, series and indexes
 would still be unknown to the ledger, whose rules against a second bill judge a pipeline's first index by the open runs before it.
 
 Such a run also [listed its input late](bug-waiting-reader-lists-late.md).
 
-**Test.** `UnplannedRunsTest` has the fix and the open case.
+**Test.** `UnplannedRunsTest` has both fixes, and mistakes that are refused at once. `LedgerLimitsTest` has the open case.

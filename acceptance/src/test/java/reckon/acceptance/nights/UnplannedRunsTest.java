@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.Wait;
-import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Runs that wait, without a plan, for something that nobody has published yet. */
@@ -158,25 +157,43 @@ class UnplannedRunsTest {
         assertThat(RunningCluster.table(reader.join(), "seen")).containsExactlyInAnyOrder("0", "2", "4");
     }
 
-    @Test
-    void alsoForAColumn() {
-        office.write("in.parquet", "FROM range(3) t(id)");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(Fee) FROM %s",
+                "SELECT sum(b.fee) FROM %s b",
+                "SELECT sum(fee) FROM %s JOIN (SELECT 5 AS fee) USING (fee)",
+                "SELECT sum(parts.fuel) FROM %s"
+            })
+    void alsoForAColumnOrAField(String report) {
+        JsonNode reader = behindTheFirstNightWithFees(report, "queued");
+
+        assertThat(RunningCluster.table(reader, "fees")).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT sum(fees) FROM %s", "SELECT sum(idd) FROM %s", "SELECT id, count(*) FROM %s"})
+    void butAMistakeIsRefusedAtOnce(String report) {
+        JsonNode reader = behindTheFirstNightWithFees(report, "failed");
+
+        assertThat(reader.path("error").asString("")).containsIgnoringCase("column");
+    }
+
+    private JsonNode behindTheFirstNightWithFees(String report, String state) {
+        office.write("in.parquet", "SELECT 1::BIGINT AS id, {'toll': 1} AS parts");
         office.publish("first", NIGHT);
-        office.write("in.parquet", "SELECT 3::BIGINT AS id, 5 AS fee");
-        String fees = """
-                CREATE TABLE fees AS SELECT sum(fee) AS fee
-                FROM read_parquet('published/$own-*/$own_billed/*.parquet', union_by_name = true)""";
+        office.write("in.parquet", "SELECT 3::BIGINT AS id, {'toll': 1, 'fuel': 5} AS parts, 5 AS fee");
+        String nights = "read_parquet('published/$own-*/$own_billed/*.parquet', union_by_name = true)";
+        CompletableFuture<JsonNode> reader;
         try {
             var _ = submitUntil("running", "slow", NIGHT + ENDLESS);
-            var _ = start("reader", fees);
-            ExpectedToFail.because(
-                    "only a table or an index is waited for, and not a column",
-                    () -> assertThat(stateOf("reader")).isEqualTo("queued"));
+            var _ = submitUntil("queued", "second", NIGHT);
+            reader = submitUntil(state, "reader", "CREATE TABLE fees AS " + report.formatted(nights));
         } finally {
             office.call(List.of("cancel", office.key("slow")));
         }
-        office.publish("second", NIGHT);
-        assertThat(RunningCluster.table(office.publish("later", fees), "fees")).containsExactly("5");
+        Wait.until("the second night has ended", () -> stateOf("second").equals("published"));
+        return reader.join();
     }
 
     private Future<Reckon.Result> repeat() {

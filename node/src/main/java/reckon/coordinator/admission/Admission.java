@@ -436,7 +436,8 @@ public final class Admission {
                         ? openBeside(published, submission.key())
                         : List.of();
                 if (!view.awaitedFrom(open).isEmpty()
-                        || Unplanned.onlyReadsOneOf(view.indexesAwaitedFrom(open), submission.request())) {
+                        || Unplanned.onlyReadsOneOf(view.indexesAwaitedFrom(open), submission.request())
+                        || new AwaitedColumns(services.majority(), view, e.getMessage()).mayComeFrom(open)) {
                     return new Prepared(
                             Unplanned.command(submission, Unplanned.publishedPathsOf(submission), list(submission)),
                             null);

@@ -18,7 +18,7 @@ import reckon.sql.bind.BindSettings;
 import reckon.sql.index.Declarations;
 
 /**
- * A submission that cannot be bound yet, since an open run has still to publish the first of a table or an index that it reads. It
+ * A submission that cannot be bound yet, since an open run has still to publish the first of a table, a column or an index that it reads. It
  * takes its place in the queue as one that may read and write anything, and {@link Replanning} plans it at its turn.
  *
  * @param listing null in format 1, whose runs list their input at their turn

@@ -90,7 +90,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     now,
                     request.timeZone(),
                     new Histories(claims::history, request.waivers(), published.buildsClaims()));
-            Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, samples, delivery, laps));
+            Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
             laps.note(catalog.account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
@@ -135,6 +135,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PipelineRequest request,
             BindSettings settings,
             Catalog catalog,
+            PublishedView published,
             EarlySamples<?> samples,
             Delivery delivery,
             Laps laps) {
@@ -160,7 +161,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                             spec -> laps.time(
                                     "pinning",
                                     () -> isPinnedLater(spec)
-                                            ? catalog.outline(spec)
+                                            ? published.outline(spec, catalog::outline)
                                             : samples.begin(catalog.pin(spec))));
             return bound.sources().stream()
                             .anyMatch(source -> isPinnedLater(source.spec())

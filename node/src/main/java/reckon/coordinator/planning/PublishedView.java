@@ -46,6 +46,9 @@ public final class PublishedView implements EarlierRuns {
     /** Every table has it, even without rows. */
     private static final String FIRST_FILE = "part-00000.parquet";
 
+    /** What a source has found under one of its paths. */
+    public record Columns(PublishedPath path, List<Source.Field> fields) {}
+
     private PublishedRuns runs;
     private final Warehouse warehouse;
     private final @Nullable String key;
@@ -55,6 +58,7 @@ public final class PublishedView implements EarlierRuns {
     private final Set<String> fruitful = new HashSet<>();
     private final Set<String> empty = new ConcurrentSkipListSet<>();
     private final Set<String> unusedIndexes = new ConcurrentSkipListSet<>();
+    private final Map<SourceSpec, List<Source.Field>> fieldsBySource = new ConcurrentHashMap<>();
     private @Nullable ComparedRuns compared;
     private boolean buildsClaims;
     private List<Run> gone = List.of();
@@ -242,6 +246,24 @@ public final class PublishedView implements EarlierRuns {
     public List<String> awaitedFrom(List<Run> open) {
         return empty.stream()
                 .filter(glob -> open.stream().anyMatch(run -> runs.wouldShow(run, new PublishedPath(glob))))
+                .toList();
+    }
+
+    /** Notes the columns of a source of earlier runs. It has none if it fails, as for a declared column that no run has. */
+    Source outline(SourceSpec spec, Function<SourceSpec, Source> catalog) {
+        if (!spec.published() || spec.readsClaims() || compared != null || buildsClaims) {
+            return catalog.apply(spec);
+        }
+        fieldsBySource.put(spec, List.of());
+        Source source = catalog.apply(spec);
+        fieldsBySource.put(spec, source.fields());
+        return source;
+    }
+
+    public List<Columns> columnsRead() {
+        return fieldsBySource.entrySet().stream()
+                .flatMap(read ->
+                        read.getKey().globs().stream().map(glob -> new Columns(new PublishedPath(glob), read.getValue())))
                 .toList();
     }
 

@@ -1,0 +1,76 @@
+package reckon.coordinator.admission;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.coordinator.Majority;
+import reckon.coordinator.planning.PublishedView;
+import reckon.ledger.Execution;
+import reckon.ledger.Run;
+import reckon.plan.Column;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.StagePlan;
+
+/**
+ * Tells a reader that lacks only what an open run is the first to publish from one with a mistake, which is refused at once.
+ * A wrong yes only puts the refusal off until the reader's turn.
+ *
+ * @param error with which binding has failed
+ */
+record AwaitedColumns(Majority majority, PublishedView view, String error) {
+    private static final Pattern WORD = Pattern.compile("\\w+", Pattern.UNICODE_CHARACTER_CLASS);
+
+    boolean mayComeFrom(List<Run> open) {
+        return open.stream().anyMatch(this::mayComeFrom);
+    }
+
+    private boolean mayComeFrom(Run writer) {
+        List<PublishedView.Columns> reads = Lists.filter(view.columnsRead(), read -> view.runs().wouldShow(writer, read.path()));
+        return !reads.isEmpty()
+                && tablesOf(writer)
+                        .map(tables -> reads.stream().flatMap(read -> newNamesIn(tables, read)).anyMatch(this::isNamed))
+                        .orElseGet(() -> isNamed("column"));
+    }
+
+    private static Stream<String> newNamesIn(List<StagePlan.Table> tables, PublishedView.Columns read) {
+        return tables.stream()
+                .filter(table -> read.path().mayMatchTable(table.name()))
+                .flatMap(table -> table.columns().stream())
+                .flatMap(column -> newNamesIn(column, read.fields()));
+    }
+
+    /** Empty if it has no plan yet, or has been published since. */
+    private Optional<List<StagePlan.Table>> tablesOf(Run writer) {
+        return majority.read(now -> now.runById(writer.id())
+                        .filter(run -> !run.isUnplanned())
+                        .flatMap(run -> now.execution(run.id())))
+                .map(Execution::plan)
+                .filter(AdmittedPlan::isOfThisRelease)
+                .map(plan -> AdmittedPlan.decode(plan).stages().tables());
+    }
+
+    /** Its own, or those that its type has gained, as a struct does with a field. */
+    private static Stream<String> newNamesIn(Column column, List<Source.Field> known) {
+        return known.stream()
+                .filter(field -> field.name().equalsIgnoreCase(column.name()))
+                .findFirst()
+                .map(field -> wordsOf(field.type().sql()))
+                .map(old -> wordsOf(column.type().sql()).stream().filter(word -> !old.contains(word)))
+                .orElseGet(() -> Stream.of(column.name()));
+    }
+
+    private static List<String> wordsOf(String text) {
+        return WORD.matcher(text).results().map(MatchResult::group).toList();
+    }
+
+    private boolean isNamed(String name) {
+        return Pattern.compile(
+                        "(?<!\\w)" + Pattern.quote(name) + "(?!\\w)",
+                        Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS)
+                .matcher(error)
+                .find();
+    }
+}
