@@ -81,8 +81,8 @@ public final class Committer {
         step(now, () -> term.detach(new RunCommit(term, custody, health, confirmations, finished).perform()));
     }
 
-    public void fail(String runId, String error, String summary, Now now) {
-        step(now, () -> term.detach(new Steps(term).fail(runId, error, summary)));
+    public void fail(String runId, int execution, String error, String summary, Now now) {
+        step(now, () -> term.detach(new Steps(term).fail(runId, execution, error, summary)));
     }
 
     /** Submits the step until the ledger has answered. One that cannot be stored fails its run, and has no reply. */

@@ -134,7 +134,8 @@ final class RunCommit {
 
     /** What befalls one execution says nothing of a later one. */
     private Later<Done> fail(String error) {
-        return Later.onlyIf(isCurrent(), () -> steps.fail(runId, error, finished.summary()));
+        return Later.onlyIf(
+                isCurrent(), () -> steps.fail(runId, finished.execution().number(), error, finished.summary()));
     }
 
     private boolean isCurrent() {

@@ -28,7 +28,8 @@ record Steps(Term term) {
                 : submit(step, deadlineMillis).then(outcome -> switch (outcome) {
                     case Outcome.Applied applied -> Later.of(Optional.of(applied.reply()));
                     case Outcome.Rejected refused ->
-                        fail(step.runId(), refused.reason(), "").then(_ -> new Later<Optional<Reply>>());
+                        fail(step.runId(), Command.Fail.ANY_EXECUTION, refused.reason(), "")
+                                .then(_ -> new Later<Optional<Reply>>());
                     case Outcome.NotSubmitted _, Outcome.Unknown _ ->
                         term.after(RETRY).map(_ -> Optional.<Reply>empty());
                 }));
@@ -48,8 +49,9 @@ record Steps(Term term) {
         return deadlineMillis != 0 && deadlineMillis <= term.now.epochMillis();
     }
 
-    Later<Done> fail(String runId, String error, String summary) {
+    Later<Done> fail(String runId, int execution, String error, String summary) {
         term.effects.warn("Run %s fails: %s".formatted(runId, error), null);
-        return insist(new Command.Fail(runId, term.number, error, summary)).ignored();
+        return insist(new Command.Fail(runId, term.number, execution, error, summary))
+                .ignored();
     }
 }

@@ -97,7 +97,8 @@ public record Survey(
         boolean isFounder = known == null
                 && term.read(view -> view.remembered(MET_A_WAREHOUSE)).isEmpty()
                 && term.effects.isFounder();
-        // A ledger of release 0.1.0 has runs before it has a logbook. A refused submission has no digest, and leaves nothing.
+        // A ledger of release 0.1.0 has runs before it has a logbook. A refused submission has no digest, and leaves
+        // nothing.
         Later<Boolean> traces = isFounder
                         && found.logbook().last() == null
                         && runs.stream().allMatch(run -> run.digest().isEmpty())
@@ -114,7 +115,7 @@ public record Survey(
                 found.failures(),
                 run,
                 how,
- hasTraces)))));
+                hasTraces)))));
     }
 
     private static boolean reaches(Logbook.@Nullable Entry last, WarehouseMark known) {
@@ -254,8 +255,9 @@ public record Survey(
         }
         return isFounder && !hasTraces
                 ? Optional.empty()
-                : Optional.of("the warehouse %s is empty, not mounted or only partly restored, and this ledger may not be its first%s"
-                        .formatted(address, WAY_ON));
+                : Optional.of(
+                        "the warehouse %s is empty, not mounted or only partly restored, and this ledger may not be its first%s"
+                                .formatted(address, WAY_ON));
     }
 
     /**

@@ -15,6 +15,7 @@ final class ScriptedHost implements Effects {
     final List<Later<Outcome>> outcomes = new ArrayList<>();
     final List<Request<?>> requests = new ArrayList<>();
     final List<Later<?>> answers = new ArrayList<>();
+    final LedgerState ledger = new LedgerState();
     int handOvers;
 
     void at(long millis, Runnable step) {
@@ -25,7 +26,7 @@ final class ScriptedHost implements Effects {
 
     @Override
     public <T> T read(Function<LedgerView, T> query) {
-        return query.apply(new LedgerState().view());
+        return query.apply(ledger.view());
     }
 
     @Override

@@ -177,8 +177,23 @@ public sealed interface Command {
     /** Replaces {@link LedgerView#machines}. */
     record NoteMachines(SortedMap<String, Long> machines) implements Command {}
 
-    /** Ends a run that is not committed. Answered by {@link Reply.Changed}. */
-    record Fail(String runId, long term, String error, String summary) implements Step {}
+    /**
+     * Ends a run that is not committed. Answered by {@link Reply.Changed}.
+     *
+     * @param execution the one that has failed, so that a failure which comes late or twice ends no later one
+     */
+    record Fail(String runId, long term, int execution, String error, String summary) implements Step {
+        /** For a cause that holds for every execution, such as a deadline. */
+        public static final int ANY_EXECUTION = -1;
+
+        public Fail(String runId, long term, String error, String summary) {
+            this(runId, term, ANY_EXECUTION, error, summary);
+        }
+
+        public static boolean concerns(int failed, int current) {
+            return failed == ANY_EXECUTION || failed == current;
+        }
+    }
 
     /** Ends a queued run as refused, for what its first plan would have been refused for. */
     record TurnAway(String runId, long term, String error) implements Step {}

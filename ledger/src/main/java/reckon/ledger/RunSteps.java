@@ -43,6 +43,11 @@ final class RunSteps {
                     Reason.STALE_TERM, "Decided in term %d, but logged in term %d".formatted(step.term(), entryTerm));
         }
         return switch (step) {
+            case Command.Fail fail
+            when isOutdated(fail) ->
+                new Refused(
+                        Reason.STALE_EXECUTION,
+                        "Run '%s' has left execution %d".formatted(run.key(), fail.execution()));
             case Command.Fail fail when isRemaking(run) -> unpublished.failRemake(run, fail.error());
             case Command.Fail fail
             when Violation.isReportedBy(fail.error()) -> turnAway(run, fail.error(), fail.summary());
@@ -214,6 +219,12 @@ final class RunSteps {
                 : new Refused(
                         Reason.STALE_EXECUTION,
                         "Run '%s' is in execution %d, not %d".formatted(run.key(), current, number));
+    }
+
+    private boolean isOutdated(Command.Fail fail) {
+        return book.execution(fail.runId())
+                .filter(current -> !Command.Fail.concerns(fail.execution(), current.number()))
+                .isPresent();
     }
 
     private boolean isRemaking(Run run) {

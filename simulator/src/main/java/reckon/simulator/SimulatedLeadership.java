@@ -74,7 +74,7 @@ final class SimulatedLeadership implements Effects, NotedStandstills.Host {
     public void giveUp(String runId) {
         String cause =
                 Standstill.gaveUp(scheduler.view(runId).map(RunView::waitingFor).orElse("the warehouse"));
-        commit.call((machine, now) -> machine.fail(runId, cause, "{}", now));
+        commit.call((machine, now) -> machine.fail(runId, Command.Fail.ANY_EXECUTION, cause, "{}", now));
     }
 
     void schedule(Consumer<Scheduler> call) {
@@ -210,7 +210,7 @@ final class SimulatedLeadership implements Effects, NotedStandstills.Host {
 
     @Override
     public void failed(String runId, int execution, ReckonException.Kind kind, String cause) {
-        commit.call((machine, now) -> machine.fail(runId, kind + ": " + cause, "{}", now));
+        commit.call((machine, now) -> machine.fail(runId, execution, kind + ": " + cause, "{}", now));
     }
 
     @Override

@@ -28,10 +28,13 @@ record AwaitedColumns(Majority majority, PublishedView view, String error) {
     }
 
     private boolean mayComeFrom(Run writer) {
-        List<PublishedView.Columns> reads = Lists.filter(view.columnsRead(), read -> view.runs().wouldShow(writer, read.path()));
+        List<PublishedView.Columns> reads =
+                Lists.filter(view.columnsRead(), read -> view.runs().wouldShow(writer, read.path()));
         return !reads.isEmpty()
                 && tablesOf(writer)
-                        .map(tables -> reads.stream().flatMap(read -> newNamesIn(tables, read)).anyMatch(this::isNamed))
+                        .map(tables -> reads.stream()
+                                .flatMap(read -> newNamesIn(tables, read))
+                                .anyMatch(this::isNamed))
                         .orElseGet(() -> isNamed("column"));
     }
 

@@ -69,9 +69,9 @@ public final class Decisions {
         insist(new Command.Revise(active.run().id(), term, active.execution().number(), plan), _ -> {});
     }
 
-    public void fail(String runId, String error, RunStatus.Figures figures) {
+    public void fail(String runId, int execution, String error, RunStatus.Figures figures) {
         failedPlans.note(runId);
-        host.post((machine, now) -> machine.fail(runId, error, Json.TEXT.writeValueAsString(figures), now));
+        host.post((machine, now) -> machine.fail(runId, execution, error, Json.TEXT.writeValueAsString(figures), now));
     }
 
     public void scanned(ActiveRun active, List<TaskReport> reports) {

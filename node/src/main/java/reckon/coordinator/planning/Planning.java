@@ -90,7 +90,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     now,
                     request.timeZone(),
                     new Histories(claims::history, request.waivers(), published.buildsClaims()));
-            Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
+            Pipeline pipeline =
+                    laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
             laps.note(catalog.account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());

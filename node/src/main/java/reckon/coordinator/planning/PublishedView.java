@@ -262,8 +262,8 @@ public final class PublishedView implements EarlierRuns {
 
     public List<Columns> columnsRead() {
         return fieldsBySource.entrySet().stream()
-                .flatMap(read ->
-                        read.getKey().globs().stream().map(glob -> new Columns(new PublishedPath(glob), read.getValue())))
+                .flatMap(read -> read.getKey().globs().stream()
+                        .map(glob -> new Columns(new PublishedPath(glob), read.getValue())))
                 .toList();
     }
 

@@ -106,7 +106,7 @@ public final class Replanning implements Chores.Chore {
                                     && known.kind() == ReckonException.Kind.USAGE
                                     && !run.state().isCommitted()
                             ? new Command.TurnAway(run.id(), term, error)
-                            : new Command.Fail(run.id(), term, error, ""));
+                            : new Command.Fail(run.id(), term, execution.number(), error, ""));
         }
     }
 

@@ -2,6 +2,7 @@ package reckon.coordinator.running;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import reckon.coordinator.commit.Publisher;
 import reckon.gate.GateMessage;
 import reckon.gate.KeptOutWorkers;
 import reckon.input.Parallel;
+import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -81,7 +83,8 @@ public final class SchedulerHost implements AutoCloseable {
     private final long clockOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
     private final Map<String, ActiveRun> active = new LinkedHashMap<>();
     private final SequencedMap<String, RunRecord> ended = new LinkedHashMap<>();
-    private final Set<String> failing = new HashSet<>();
+    /** The execution whose failure is on its way to the ledger, by its run's id. */
+    private final Map<String, Integer> failing = new HashMap<>();
     /** Of the executions whose plan may still change. */
     private final Map<String, Revising> revising = new LinkedHashMap<>();
 
@@ -255,7 +258,13 @@ public final class SchedulerHost implements AutoCloseable {
                 .read(view -> Stream.concat(view.remaking().stream(), view.undecided().stream())
                         .toList());
         List<String> ids = open.stream().map(Run::id).toList();
-        failing.retainAll(ids);
+        failing.keySet().retainAll(ids);
+        // The ledger refuses the failure of an execution that the run has left.
+        failing.entrySet()
+                .removeIf(failed -> services.majority()
+                        .read(view -> view.execution(failed.getKey()))
+                        .filter(current -> !Command.Fail.concerns(failed.getValue(), current.number()))
+                        .isPresent());
         withoutRoom.clear();
         for (String runId : List.copyOf(active.keySet())) {
             // One that is queued has lost its turn to a higher run.
@@ -270,11 +279,12 @@ public final class SchedulerHost implements AutoCloseable {
                 String waiting = waitingFor(run);
                 fail(
                         run.id(),
+                        Command.Fail.ANY_EXECUTION,
                         "The deadline " + Instant.ofEpochMilli(run.deadlineMillis())
                                 + (run.deadlineMillis() <= run.admittedAtMillis()
                                         ? " passed while the run had not yet reached a leader"
                                         : " passed while the run waited for " + waiting));
-            } else if (run.state() != Run.State.QUEUED && mayExecute() && !failing.contains(run.id())) {
+            } else if (run.state() != Run.State.QUEUED && mayExecute() && !failing.containsKey(run.id())) {
                 services.majority()
                         .read(view -> view.execution(run.id()))
                         .ifPresent(execution -> begin(run, execution));
@@ -330,6 +340,7 @@ public final class SchedulerHost implements AutoCloseable {
         } catch (RuntimeException e) {
             fail(
                     run.id(),
+                    execution.number(),
                     e instanceof ReckonException known ? known.getMessage() : "Internal error in the plan: " + e);
             return;
         }
@@ -359,14 +370,15 @@ public final class SchedulerHost implements AutoCloseable {
             }
             if (better.isPresent()) {
                 review.close();
-                if (!failing.contains(runId)
+                if (!failing.containsKey(runId)
                         && scheduler.halt(runId, run.execution().number(), now())) {
                     decisions.revise(run, better.get());
                 }
             } else {
                 scheduler.made(runId).ifPresent(made -> {
                     if (!review.look(made, this::aliveWorkers, () -> thread.execute(guarded(this::reviewPlans)))) {
-                        review.shortage().ifPresent(cause -> fail(runId, cause));
+                        review.shortage()
+                                .ifPresent(cause -> fail(runId, run.execution().number(), cause));
                     }
                 });
             }
@@ -381,20 +393,24 @@ public final class SchedulerHost implements AutoCloseable {
     }
 
     /** What ends the search for failing checks is not why the run has failed. */
-    private void fail(String runId, String cause) {
+    private void fail(String runId, int execution, String cause) {
         failWith(
                 runId,
+                execution,
                 Optional.ofNullable(active.get(runId))
                         .map(run -> run.plan().inquest())
                         .map(Inquest::error)
                         .orElse(cause));
     }
 
-    private void failWith(String runId, String cause) {
-        if (failing.add(runId)) {
+    private void failWith(String runId, int execution, String cause) {
+        if (failing.putIfAbsent(runId, execution) == null) {
             // Later, since the scheduler may be in the middle of a call.
             thread.execute(guarded(() -> decisions.fail(
-                    runId, cause, progressNow(runId).map(Progress::figures).orElse(RunStatus.Figures.NONE))));
+                    runId,
+                    execution,
+                    cause,
+                    progressNow(runId).map(Progress::figures).orElse(RunStatus.Figures.NONE))));
         }
     }
 
@@ -406,11 +422,13 @@ public final class SchedulerHost implements AutoCloseable {
             } catch (RuntimeException | Error e) {
                 LOG.error("The scheduler failed, and is replaced", e);
                 scheduler = scheduler.successor(now());
-                for (String runId : active.keySet()) {
-                    if (failing.add(runId)) {
-                        decisions.fail(runId, "Internal error in the scheduler: " + e, RunStatus.Figures.NONE);
+                active.forEach((runId, run) -> {
+                    int execution = run.execution().number();
+                    if (failing.putIfAbsent(runId, execution) == null) {
+                        decisions.fail(
+                                runId, execution, "Internal error in the scheduler: " + e, RunStatus.Figures.NONE);
                     }
-                }
+                });
             }
         };
     }
@@ -451,7 +469,7 @@ public final class SchedulerHost implements AutoCloseable {
         public void giveUp(String runId) {
             services.majority()
                     .read(view -> view.runById(runId))
-                    .ifPresent(run -> fail(runId, Standstill.gaveUp(waitingFor(run))));
+                    .ifPresent(run -> fail(runId, Command.Fail.ANY_EXECUTION, Standstill.gaveUp(waitingFor(run))));
         }
 
         @Override
@@ -521,7 +539,7 @@ public final class SchedulerHost implements AutoCloseable {
                 if (kind == ReckonException.Kind.MEMORY && review != null && review.isOpen()) {
                     review.ranOutOfMemory(cause);
                 } else if (kind != ReckonException.Kind.DATA) {
-                    fail(runId, cause);
+                    fail(runId, execution, cause);
                 } else {
                     pursue(
                             run,
@@ -535,7 +553,7 @@ public final class SchedulerHost implements AutoCloseable {
         private void pursue(ActiveRun run, Inquest inquest) {
             String runId = run.run().id();
             if (inquest.isOver() || run.run().state().isCommitted()) {
-                failWith(runId, inquest.error());
+                failWith(runId, run.execution().number(), inquest.error());
                 return;
             }
             revising.remove(runId);
@@ -555,7 +573,7 @@ public final class SchedulerHost implements AutoCloseable {
                                     decisions.revise(run, next);
                                 } else {
                                     LOG.warn("The checks of run {} could not be planned alone", runId, failure);
-                                    failWith(runId, inquest.error());
+                                    failWith(runId, run.execution().number(), inquest.error());
                                 }
                             }),
                             thread);
@@ -587,7 +605,7 @@ public final class SchedulerHost implements AutoCloseable {
 
         private void with(String runId, int execution, Consumer<ActiveRun> action) {
             ActiveRun run = active.get(runId);
-            if (run != null && run.execution().number() == execution && !failing.contains(runId)) {
+            if (run != null && run.execution().number() == execution && !failing.containsKey(runId)) {
                 action.accept(run);
             }
         }
