@@ -13,6 +13,6 @@
 | Teach the clock's pattern about month names and fractions | It leaves `2027:01:04 23:59:59`, `23.59.59 04.01.2027` and `23h59 le 4 janvier 2027`. |
 | Fail on all that is not in Reckon's own spelling | Typos such as `20277-01-04` and `32/13/27` would stop the night. |
 
-**Cost.** A bad value that happens to hold a day, such as `31/02/27 10:15` or `INV270104`, fails the run until the format is given.
+**Cost.** A bad value that happens to hold a day, such as `INV270104`, or `30-Feb-2027` since no month's name is read, fails the run until the format is given.
 
 **Test.** `CsvDoubtsTest.onlyAFormatMakesARejectOfADateInAnotherSpelling`, and for the other direction `whatNoOptionWouldReadStaysAReject`.

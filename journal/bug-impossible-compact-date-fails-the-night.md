@@ -6,7 +6,7 @@
 
 **Cause.** Any five or more digits counted as a possible date.
 
-**Fix.** Six or eight digits must spell a real day, and five must count the days to a year after 1953, as spreadsheets do.
+**Fix.** Six or eight digits must spell a real day, and five must count the days to a year after 1953, as spreadsheets do. Another tester (a model) found that the clock in `20270230 10:11:12` was then read as a day, so one that stands apart among numbers is left out.
 
 **Cost.** None.
 

@@ -6,15 +6,15 @@
 
 **Cause.** DuckDB stores a bare `NULL` as an INTEGER, and `columns` gave types only while there was no file.
 
-**Fix.** `PublishedSources` takes the type from an INTEGER that the reader declares otherwise, unless the manifest of the newest such table has bounds for it, and so values.
+**Fix.** `PublishedSources` takes the type from an INTEGER that the reader declares otherwise, unless some night has bounds for it, and so values.
 The other nights' type then holds, or else the declared one. A scan casts any value that it meets after all, exactly or not at all.
 
 | Option | Verdict |
 |---|---|
 | Every declared type wins | A reader that declares `BIGINT` or `VARCHAR` over real integers would change its results. |
 | Publish the column without a type | It changes a stored format, and mends no night that is there. |
-| Look into every night's footer | A reader would open years of runs that its filter rules out. |
+| Ask only the newest night (6d701bff) | A tester (a model) showed that one night of NULLs then retyped real integers: the greatest of 9 and 10 became `'9'`, and 700 had to fit another night's `DECIMAL(2,1)`. |
 
-**Cost.** Manifests have no bounds inside lists and structs, so an INTEGER there always takes its declared type. So does a column of real integers after a night on which it was all NULL.
+**Cost.** While no night has a value in such a column, its reader opens the manifests of all nights that store it so. Manifests have no bounds inside lists and structs, so an INTEGER there always takes a declared type that is no number.
 
 **Tests.** `ColumnOrderTest.aBareNullIsReadAsItsReaderDeclares` and `olderIntegersAreKeptBesideANightOfNulls`, and `ReferenceRunTest.aBareNullIsReadAsItsReaderDeclares`.

@@ -33,6 +33,7 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.columns.Batches;
+import reckon.coordinator.planning.FolderPruning;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
@@ -355,6 +356,50 @@ class KnownInputIssuesTest {
         ExpectedToFail.because(
                 "no scan sees how the other side spells it",
                 () -> assertThat(failure).isNull());
+    }
+
+    @Test
+    void aMappingMayLeaveAFlagsOwnSpellingToElse() throws IOException {
+        write("a.csv", "id,paid/1,yes/2,no/");
+        Throwable failure = catchThrowable(
+                () -> checked("SELECT CASE paid WHEN 'yes' THEN 1 WHEN 'n' THEN 0 ELSE 0 END FROM 'a.csv'"));
+        assertThat(Optional.ofNullable(failure).stream())
+                .allMatch(refusal -> refusal.toString().contains("another way"));
+        ExpectedToFail.because(
+                "nothing shows that ELSE gives the same",
+                () -> assertThat(failure).isNull());
+    }
+
+    @Test
+    void anImpossibleDayOfANamedMonthIsAReject() throws IOException {
+        write("a.csv", "id,day/1,2027-01-04/2,30-Feb-2027/");
+        Throwable failure =
+                catchThrowable(() -> scan(pin("a.csv", "types", "{'day': 'DATE'}", "store_rejects", "true")));
+        assertThat(Optional.ofNullable(failure).stream())
+                .allMatch(refusal -> refusal.toString().contains("dateformat"));
+        ExpectedToFail.because(
+                "any word may be a month of 31 days", () -> assertThat(failure).isNull());
+    }
+
+    @Test
+    void aColumnThatNoDayHasTypedYetMayBeGivenToATextFunction() throws IOException {
+        Files.copy(
+                resource("untyped-promo.parquet"),
+                Files.createDirectories(root.resolve("day=1")).resolve("a.parquet"));
+        Function<String, Throwable> failure = value -> catchThrowable(() -> {
+            String sql = "CREATE TABLE t AS SELECT upper(" + value + ") FROM '*/a.parquet' WHERE day = 1";
+            BindSettings settings = new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC");
+            try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+                var _ = new FolderPruning(catalog, sql, "UTC", false)
+                        .bind(
+                                (foresee, sources) -> Binder.bind("a.sql", sql, settings, foresee, sources),
+                                catalog::pin);
+            }
+        });
+        assertThat(failure.apply("promo::VARCHAR")).isNull();
+        ExpectedToFail.because(
+                "folders are chosen on an example, in which it is an INTEGER",
+                () -> assertThat(failure.apply("promo")).isNull());
     }
 
     /** The first source of a query, as admission leaves it. */

@@ -51,6 +51,7 @@ class NotationsTest {
                 2,10,10.25,200,10,2E5,1e3,12E4
                 3,1e3,12.5e3,1e3,25E2,100,12,7
                 """);
+        write("amounts.csv", "id,amount\n1,1.50\n2,NaN\n3,0\n");
         write("nan-1.csv", "id,tariff\n1,7.0\n");
         write("nan-2.csv", "id,tariff\n2,NaN\n");
     }
@@ -116,6 +117,9 @@ class NotationsTest {
             1 3   ~ 'a.csv' JOIN 'alike.csv' USING (tariff) LIMIT 100 PERCENT
             1     ~ 'a.csv' WHERE year(coalesce(TRY_CAST(day AS DATE), strptime(day, '%m/%d/%y'))) = 2026 LIMIT 100 PERCENT
             1 3   ~ 'flag-*.csv' WHERE paid IN ('t', 'True')
+            1 2 3 ~ (SELECT DISTINCT * FROM 'amounts.csv')
+            1     ~ (SELECT *, TRY_CAST(day AS DATE) AS iso FROM 'a.csv') WHERE year(coalesce(iso, strptime(day, '%m/%d/%y'))) = 2026
+            2     ~ (SELECT count(DISTINCT (express, paid)) AS id FROM 'a.csv')
             2 3   ~ 'a.csv' WHERE paid = 'No'
             1     ~ 'a.csv' WHERE lower(paid) IN ('yes', 'y', 'true')
             1 2   ~ 'a.csv' WHERE lower(mixed) = 't'

@@ -68,14 +68,16 @@ class ColumnOrderTest {
 
     @Test
     void olderIntegersAreKeptBesideANightOfNulls() {
-        office.publish("night-1", "CREATE TABLE lines AS SELECT 5 AS pieces");
-        office.publish("night-2", "CREATE TABLE lines AS SELECT NULL AS pieces");
-        String report =
-                "CREATE TABLE shown AS SELECT max(pieces)::INT FROM read_parquet('published/$own-night-*/lines/*.parquet', columns = {pieces: '%s'})";
-        for (String type : List.of("BIGINT", "VARCHAR", "DOUBLE")) {
-            assertThat(RunningCluster.table(office.publish(type, report.formatted(type)), "shown"))
-                    .containsExactly("5");
-        }
+        office.publish(
+                "night-1", "CREATE TABLE lines AS SELECT unnest([9, 10]) AS pieces, 700 AS fee, {fee: 700} AS extra");
+        office.publish("night-2", "CREATE TABLE lines AS SELECT NULL AS pieces, NULL AS fee, {fee: NULL} AS extra");
+        office.publish("night-3", "CREATE TABLE lines AS SELECT NULL AS pieces, 1.5 AS fee, {fee: 1.5} AS extra");
+        String report = """
+                CREATE TABLE shown AS SELECT concat_ws(' ', max(pieces), max(fee), max(extra.fee))
+                FROM read_parquet('published/$own-night-*/lines/*.parquet',
+                    columns = {pieces: 'VARCHAR', fee: 'DECIMAL(18,2)', extra: 'STRUCT(fee DECIMAL(18,2))'})""";
+        assertThat(RunningCluster.table(office.publish("report", report), "shown"))
+                .containsExactly("10 700.0 700.0");
     }
 
     @Test

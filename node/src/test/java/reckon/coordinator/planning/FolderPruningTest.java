@@ -240,6 +240,11 @@ class FolderPruningTest {
             true  | SELECT coalesce(promo, '0040') FROM v LIMIT 100 PERCENT
             true  | SELECT coalesce(code, '0040') FROM v LIMIT 100 PERCENT
             false | SELECT sum(coalesce(code, '0.00')) FROM v
+            false | SELECT coalesce(code::INT, 0), code::INT * 100, {a: code, b: 1, c: 'x'}, lag(code, 1, 0) OVER (ORDER BY id) FROM v
+            false | SELECT max(code), max(coalesce(code, '0')) FROM (SELECT code FROM v UNION ALL SELECT id::INT FROM v)
+            false | SELECT coalesce(code, '0') FROM v; CREATE TABLE u AS SELECT code FROM v UNION ALL SELECT id FROM v
+            true  | SELECT coalesce(code, '100') FROM v
+            true  | SELECT coalesce(code, getvariable('day')) FROM v
             false | SELECT *, 'a' FROM v LIMIT 100 PERCENT
             false | SELECT coalesce(code, 0), lpad(id::VARCHAR, 5, '00') FROM v
             true  | SELECT coalesce(code, '0000') FROM v WHERE id > 0
@@ -257,6 +262,13 @@ class FolderPruningTest {
             assertThat(namesIn(source)).isEqualTo("quiet");
             assertThat(source.fields().get(1).type()).as(night).isEqualTo(isText ? Type.VARCHAR : Type.INTEGER);
         }
+    }
+
+    @Test
+    void onlyTheColumnsThatMustBecomeText() throws IOException, SQLException {
+        write("n/p=1", "holiday", "1 AS code, 1 AS note, 1 AS pieces LIMIT 0");
+        Source source = pinned("SELECT upper(code) || upper(note), pieces FROM 'e/n/p=1/holiday.parquet'");
+        assertThat(Lists.map(source.fields(), Source.Field::type)).startsWith(Type.VARCHAR, Type.VARCHAR, Type.INTEGER);
     }
 
     @Test

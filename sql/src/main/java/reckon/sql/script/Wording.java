@@ -1,6 +1,5 @@
 package reckon.sql.script;
 
-import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -30,12 +29,11 @@ public final class Wording {
                 .collect(Collectors.toSet());
     }
 
-    /** The integers that a cast would make of its codes, such as 40 of '0040'. */
-    public static Set<String> numbersInTexts(String sql) {
+    /** Its strings, without their quotes. */
+    public static Set<String> texts(String sql) {
         return Lexer.tokens(sql).stream()
-                .filter(token ->
-                        token.kind() == Token.Kind.STRING && token.text().matches("[+0]\\d{1,38}"))
-                .map(token -> new BigInteger(token.text()).toString())
+                .filter(token -> token.kind() == Token.Kind.STRING)
+                .map(Token::text)
                 .collect(Collectors.toSet());
     }
 

@@ -3,7 +3,6 @@ package reckon.input.catalog;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.input.catalog.TextOrders.Reason;
 import reckon.input.text.Notation;
@@ -57,19 +56,22 @@ record Mismatches(List<Expr> formulas, Function<Expr, Stream<Reason>> reasonsOf)
         });
     }
 
-    /** TRY_CAST makes NULL of 12/31/26. A formula that also tries a format has thought of that. */
-    Stream<Reason> withCasts() {
-        Set<Reason> parsed = formulas.stream()
+    /** The columns that are read in a format. */
+    Stream<Reason> parsed() {
+        return formulas.stream()
                 .filter(formula ->
                         formula instanceof Expr.Call call && call.function().contains("strptime"))
-                .flatMap(this::columnsIn)
-                .collect(Collectors.toSet());
+                .flatMap(this::columnsIn);
+    }
+
+    /** TRY_CAST makes NULL of 12/31/26. */
+    Stream<Reason> withCasts() {
         return formulas.stream()
                 .filter(formula -> formula instanceof Expr.Cast cast
                         && cast.to().kind().name().matches("DATE|TIMESTAMP.*"))
                 .flatMap(this::columnsIn)
-                .filter(column -> !parsed.contains(column)
-                        && column.notations().stream().anyMatch(notation -> notation.kind() == Notation.Kind.DATE));
+                .filter(column ->
+                        column.notations().stream().anyMatch(notation -> notation.kind() == Notation.Kind.DATE));
     }
 
     /** Whether there are two for one kind of value. */

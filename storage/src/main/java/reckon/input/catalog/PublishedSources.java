@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import reckon.input.Database;
@@ -21,7 +24,6 @@ import reckon.input.site.OutlinedFiles;
 import reckon.input.store.Store;
 import reckon.input.types.StoredTypes;
 import reckon.plan.Expr;
-import reckon.plan.FileOutline;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -49,7 +51,8 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
                         SharedFields.declared(spec, options),
                         List.of(),
                         Pins.dialectOf(List.of(), options, false))
-                : pin(spec, files, withIntegers(files)).source();
+                : pin(spec, files, withIntegers(files, declaredTypes(options), spec, runs))
+                        .source();
     }
 
     /** With the outline's columns, and the files of the runs that may have a passing row. */
@@ -66,22 +69,34 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         return new Pinned(new Source(spec, fields, some.files(), some.dialect()), found.examples());
     }
 
-    /** The keys of the columns in which one of the files is known to have an INTEGER that is not NULL. */
-    private static Set<String> withIntegers(List<PublishedFile> files) {
-        Set<String> keys = new HashSet<>();
-        List<FileOutline> outlines = files.stream()
+    /** Of the columns that are declared as another type, the keys of those in which some night has an INTEGER that is not NULL. */
+    private static Set<String> withIntegers(
+            List<PublishedFile> examples, Map<String, Type> declared, SourceSpec spec, EarlierRuns runs) {
+        Map<String, List<String>> bySchema = new HashMap<>();
+        Function<String, List<String>> doubtful = schema -> bySchema.computeIfAbsent(
+                schema,
+                _ -> SpanFilter.typesIn(schema).entrySet().stream()
+                        .filter(column -> column.getValue().equals(Type.INTEGER)
+                                && !declared.getOrDefault(column.getKey(), Type.INTEGER)
+                                        .equals(Type.INTEGER))
+                        .map(Map.Entry::getKey)
+                        .toList());
+        Set<String> found = new HashSet<>();
+        BiPredicate<String, List<Span>> leavesDoubt = (schema, spans) -> {
+            found.addAll(Lists.filter(
+                    doubtful.apply(schema), key -> Span.of(key, spans).isPresent()));
+            return !found.containsAll(doubtful.apply(schema));
+        };
+        Predicate<List<PublishedFile>> leaveDoubt = files -> files.stream()
                 .flatMap(file -> Stream.ofNullable(file.written().outline()))
-                .toList();
-        for (List<FileOutline> alike : Lists.grouped(outlines, FileOutline::schema)) {
-            SpanFilter.typesIn(alike.getFirst().schema()).forEach((key, type) -> {
-                if (type.equals(Type.INTEGER)
-                        && alike.stream()
-                                .anyMatch(each -> Span.of(key, each.spans()).isPresent())) {
-                    keys.add(key);
-                }
-            });
+                .map(outline -> leavesDoubt.test(outline.schema(), outline.spans()))
+                .toList()
+                .contains(true);
+        if (leaveDoubt.test(examples)) {
+            // A table has bounds only if all of its files do, so those without any are opened.
+            var _ = leaveDoubt.test(runs.filesOf(spec, table -> leavesDoubt.test(table.schema(), table.spans())));
         }
-        return keys;
+        return found;
     }
 
     /** By their keys, the reader's {@code columns} as they would be stored. */

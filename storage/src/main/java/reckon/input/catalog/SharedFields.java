@@ -234,7 +234,9 @@ final class SharedFields {
         if (types.size() <= 1) {
             return !types.isEmpty() ? types.getFirst() : format == Format.CSV ? Type.VARCHAR : firstType;
         }
-        Optional<Type> common = format == Format.CSV ? guessed(types) : Widening.common(types, toText);
+        Optional<Type> common = format == Format.CSV
+                ? guessed(types)
+                : Widening.common(types, toText).map(type -> StoredTypes.besideNulls(type, types));
         return common.orElseGet(() ->
                 Collections.max(votes.entrySet(), Map.Entry.comparingByValue()).getKey());
     }

@@ -2,7 +2,9 @@ package reckon.input.catalog;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -76,6 +78,8 @@ final class TextOrders {
     /** The columns of the current step that hold such numbers, and what to say of them. */
     private Map<Column, Reason> held = Map.of();
 
+    private final Map<Reason, Pipeline.Step> castDates = new LinkedHashMap<>();
+    private final Set<String> parsedDates = new HashSet<>();
     private final ConstantColumns constants = new ConstantColumns();
     private BiConsumer<Reason, String> met = (_, _) -> {};
 
@@ -136,6 +140,11 @@ final class TextOrders {
                         "take two codes for one number");
             }
         }
+        // A pipeline that also tries a format has thought of them.
+        castDates.forEach((reason, step) -> refuse(
+                Stream.of(reason).filter(_ -> !parsedDates.contains(reason.sentence)),
+                step,
+                "cast dates in a spelling that no cast reads"));
     }
 
     private void refuseMismatches(Rel rel, Pipeline.Step step) {
@@ -157,7 +166,8 @@ final class TextOrders {
                 grouped(rel).flatMap(this::reasonsOf).filter(reason -> Mismatches.differ(reason.notations.stream())),
                 step,
                 "take two spellings of one value for two values");
-        refuse(found.withCasts(), step, "cast dates in a spelling that no cast reads");
+        found.withCasts().forEach(reason -> castDates.putIfAbsent(reason, step));
+        found.parsed().forEach(reason -> parsedDates.add(reason.sentence));
     }
 
     /** After a walk, whether that column's values may meet others than its own. */
@@ -251,7 +261,7 @@ final class TextOrders {
                         reason.notations.isEmpty() ? reason : reason.withNotations(notationsAfter(value, reason)));
     }
 
-    /** None if the formula may spell the values anew. */
+    /** None if the formula may spell the values anew, or makes them a field among others. */
     private List<Notation> notationsAfter(Expr value, Reason reason) {
         String function = value instanceof Expr.Call call ? call.function() : "";
         if (function.matches("lower|lcase|upper|ucase")) {
@@ -270,7 +280,7 @@ final class TextOrders {
                                 .isPresent()
                 : function.matches(".*(trim|replace|translate)")
                         && value.operands().size() > 1;
-        return respells ? List.of() : reason.notations;
+        return respells || value.type().kind() == Type.Kind.STRUCT ? List.of() : reason.notations;
     }
 
     /** The values that are told from others only as equal or not. */

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.site.Layout;
 import reckon.plan.Lists;
@@ -26,7 +26,7 @@ import reckon.sql.script.Wording;
  * INTEGER, which does so among numbers, unless the pipeline takes it for text. Any thread may call it.
  */
 public final class UntypedColumns {
-    private static final int MOST_TRIED_ALONE = 8;
+    private static final int MOST_TRIED = 16;
 
     record Name(SourceSpec spec, String key) {}
 
@@ -54,7 +54,7 @@ public final class UntypedColumns {
                 : new Source(source.spec(), fields, source.files(), source.dialect());
     }
 
-    /** For a pipeline that does not bind, as with {@code upper(code)}. It tries each column that the SQL names as text, and then all. */
+    /** For a pipeline that does not bind, as with {@code upper(code)}. Of the columns that it names, only those become text that must. */
     public Optional<Pipeline> asTextsUntilBound(String sql, Supplier<Optional<Pipeline>> bind) {
         if (textTypes.isEmpty()) {
             return Optional.empty();
@@ -63,40 +63,69 @@ public final class UntypedColumns {
         List<Name> named = textTypes.keySet().stream()
                 .filter(name -> words.contains(name.key))
                 .sorted(Comparator.comparing(Name::toString))
+                .limit(MOST_TRIED)
                 .toList();
-        return Stream.concat(
-                        named.stream().limit(MOST_TRIED_ALONE).map(List::of),
-                        Stream.of(named).filter(all -> all.size() > 1))
-                .map(some -> asTexts(some, bind))
-                .filter(Optional::isPresent)
-                .findFirst()
-                .flatMap(bound -> bound);
+        for (Name name : named) {
+            Optional<Pipeline> bound = asTexts(List.of(name), bind);
+            if (bound.isPresent()) {
+                return bound;
+            }
+        }
+        texts.addAll(named);
+        if (named.size() > 1 && bind.get().isPresent()) {
+            for (Name name : named) {
+                texts.remove(name);
+                if (bind.get().isEmpty()) {
+                    texts.add(name);
+                }
+            }
+            return asTexts(List.copyOf(texts), bind);
+        }
+        texts.clear();
+        return Optional.empty();
     }
 
-    /** Makes text of the columns beside a constant, if the pipeline binds so. It does not if that constant is a number. */
+    /** Makes text of the columns beside a constant, if binding them so shows that constant to be a text. */
     public Pipeline asTextsBesideTexts(Pipeline first, String sql, Function<List<Source>, Optional<Pipeline>> bind) {
         if (textTypes.isEmpty()) {
             return first;
         }
+        Set<String> written = Wording.texts(sql);
+        boolean hasVariables = Wording.words(sql).contains("getvariable");
         Pipeline bound = first;
-        for (UntypedUses.Group group :
-                UntypedUses.in(first, name -> textTypes.containsKey(name) && !texts.contains(name))) {
-            Optional<Pipeline> asText =
-                    asTexts(group.columns(), () -> bind.apply(Lists.map(first.sources(), this::typed)));
+        for (UntypedUses.Group group : new UntypedUses(
+                        first, Type.INTEGER, name -> textTypes.containsKey(name) && !texts.contains(name))
+                .withConstants()) {
+            // The default of lag(n, 1, 0) is also cast to text.
+            Predicate<String> wasConverted = text -> group.constants().contains(UntypedUses.asInteger(text))
+                    && (written.contains(text) || !text.matches("0|-?[1-9]\\d*"));
+            if (written.stream().noneMatch(wasConverted) && !hasVariables) {
+                continue;
+            }
+            Optional<Pipeline> asText = asTexts(
+                    group.columns(),
+                    () -> bind.apply(Lists.map(first.sources(), this::typed))
+                            .filter(pipeline -> new UntypedUses(pipeline, Type.VARCHAR, group.columns()::contains)
+                                    .withConstants().stream()
+                                            .flatMap(each -> each.constants().stream())
+                                            .anyMatch(wasConverted)));
             bound = asText.orElse(bound);
             if (asText.isEmpty()
-                    && Wording.numbersInTexts(sql).stream()
-                            .anyMatch(number -> group.constants().contains(number)
-                                    && !Wording.words(sql).contains(number))) {
+                    && written.stream()
+                            .filter(text -> text.matches("[+0]\\d+"))
+                            .anyMatch(wasConverted.and(
+                                    code -> !Wording.words(sql).contains(UntypedUses.asInteger(code))))) {
                 misread = group.columns().iterator().next();
             }
         }
         return bound;
     }
 
+    /** They stay as they were unless the pipeline binds, and no union then makes text of its other values. */
     private Optional<Pipeline> asTexts(Collection<Name> columns, Supplier<Optional<Pipeline>> bind) {
         texts.addAll(columns);
-        Optional<Pipeline> bound = bind.get();
+        Optional<Pipeline> bound = bind.get()
+                .filter(pipeline -> !new UntypedUses(pipeline, Type.VARCHAR, columns::contains).convertsABranch());
         if (bound.isEmpty()) {
             columns.forEach(texts::remove);
         }

@@ -1,5 +1,6 @@
 package reckon.input.catalog;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,27 +24,27 @@ import reckon.plan.WindowCall;
 import reckon.sql.script.Wording;
 
 /**
- * Follows the columns that are INTEGER only for want of a type. They hold nothing but NULL, so that type changes a value in
- * one way alone: a text beside them becomes an INTEGER too, as in {@code coalesce(code, '0040')}.
+ * Follows the columns that have a type only for want of one. They hold nothing but NULL, so that type changes a value only by
+ * converting what stands beside them: an INTEGER makes 40 of {@code '0040'}, and a VARCHAR makes texts of a union's numbers.
  */
 final class UntypedUses {
     /**
      * Columns that meet in formulas, and so need one type.
      *
-     * @param constants those beside them that may have been texts. In a plan, '0040' has already become 40.
+     * @param constants those beside them that have that type. In a plan for INTEGER, '0040' has already become 40.
      */
     record Group(Set<Name> columns, Set<String> constants) {}
 
     private static final Pattern NUMBER = Pattern.compile("\\b\\d+\\b");
 
+    private final Type type;
     private final Map<Column, Name> origins = new HashMap<>();
     private final List<Group> groups = new ArrayList<>();
+    private boolean convertsABranch;
 
-    private UntypedUses() {}
-
-    /** Those with a constant. */
-    static List<Group> in(Pipeline pipeline, Predicate<Name> isUntyped) {
-        UntypedUses uses = new UntypedUses();
+    /** @param type that the columns, or their fields, have in this pipeline */
+    UntypedUses(Pipeline pipeline, Type type, Predicate<Name> isUntyped) {
+        this.type = type;
         for (Pipeline.Step step : pipeline.steps()) {
             for (Rel rel : step.body().operators().toList().reversed()) {
                 if (rel instanceof Rel.Scan scan) {
@@ -51,14 +52,29 @@ final class UntypedUses {
                         Name name =
                                 new Name(pipeline.sources().get(scan.source()).spec(), Layout.keyOf(column.name()));
                         if (isUntyped.test(name)) {
-                            uses.origins.put(column, name);
+                            origins.put(column, name);
                         }
                     }
                 }
-                uses.follow(rel);
+                follow(rel);
             }
         }
-        return Lists.filter(uses.groups, group -> !group.constants.isEmpty());
+    }
+
+    List<Group> withConstants() {
+        return Lists.filter(groups, group -> !group.constants.isEmpty());
+    }
+
+    /** Whether a union may cast another branch's values to their type. */
+    boolean convertsABranch() {
+        return convertsABranch;
+    }
+
+    /** What is left of a text that is cast to INTEGER, if it can be. */
+    static String asInteger(String text) {
+        return text.strip().matches("[-+]?\\d{1,38}(\\.0*)?")
+                ? new BigDecimal(text.strip()).toBigInteger().toString()
+                : text;
     }
 
     private void follow(Rel rel) {
@@ -66,26 +82,28 @@ final class UntypedUses {
             case Rel.Read read -> read.assignments().forEach(this::follow);
             case Rel.Project project -> project.assignments().forEach(this::follow);
             case Rel.Unnest unnest -> unnest.lists().forEach(this::follow);
-            case Rel.Union union ->
-                union.branches()
-                        .forEach(branch -> Assignment.pairs(union.columns(), branch.columns())
-                                .forEach(this::follow));
+            case Rel.Union union -> follow(union);
             case Rel.Aggregate aggregate -> aggregate.calls().forEach(this::follow);
             case Rel.Window window ->
                 window.calls().stream().map(WindowCall::call).forEach(this::follow);
             case Rel.Filter filter -> originsOf(filter.predicate());
             case Rel.Join join -> originsOf(join.condition());
             case Rel.Opaque whole -> {
-                // Its formulas are not followed, so each column that it names may meet each of its texts.
+                // Its formulas are not followed, so each column that it names may meet each of its codes.
                 List<Column> read = whole.tables().stream()
                         .flatMap(table -> table.columns().stream())
                         .filter(origins::containsKey)
                         .toList();
+                convertsABranch |= !read.isEmpty()
+                        && Wording.words(whole.sql()).stream().anyMatch(word -> word.matches("union|except|intersect"));
                 for (Column input : read) {
                     String key = Layout.keyOf(input.name());
                     List<Name> names = originsOf(input.ref());
                     if (Wording.words(whole.sql()).contains(key)) {
-                        note(names, Wording.numbersInTexts(whole.sql()));
+                        Wording.texts(whole.sql()).stream()
+                                .filter(text -> text.matches("[+0]\\d+"))
+                                .forEach(code ->
+                                        note(names, Set.of(type.equals(Type.VARCHAR) ? code : asInteger(code))));
                     }
                     Lists.filter(
                                     whole.columns(),
@@ -94,6 +112,21 @@ final class UntypedUses {
                 }
             }
             default -> {}
+        }
+    }
+
+    private void follow(Rel.Union union) {
+        union.branches()
+                .forEach(branch ->
+                        Assignment.pairs(union.columns(), branch.columns()).forEach(this::follow));
+        for (Rel branch : union.branches()) {
+            for (int i = 0; i < union.columns().size(); i++) {
+                convertsABranch |= origins.containsKey(union.columns().get(i))
+                        && branch instanceof Rel.Project project
+                        && project.assignments().get(i).value() instanceof Expr.Cast cast
+                        && !cast.input().reads().isEmpty()
+                        && !hasType(cast.input().type());
+            }
         }
     }
 
@@ -121,11 +154,11 @@ final class UntypedUses {
                 .flatMap(each -> originsOf(each).stream())
                 .distinct()
                 .toList();
-        if (found.isEmpty() || !hasInteger(value.type())) {
+        if (found.isEmpty() || !hasType(value.type())) {
             return List.of();
         }
         Set<String> constants = new LinkedHashSet<>();
-        value.operands().stream().flatMap(UntypedUses::constantIn).forEach(constants::add);
+        value.operands().stream().flatMap(this::constantIn).forEach(constants::add);
         if (value instanceof Expr.Template form) {
             // The body of a lambda is SQL.
             form.parts()
@@ -145,16 +178,16 @@ final class UntypedUses {
         groups.add(merged);
     }
 
-    private static Stream<String> constantIn(Expr value) {
+    private Stream<String> constantIn(Expr value) {
         return switch (value) {
-            case Expr.Literal(Type type, String text) when hasInteger(type) -> Stream.ofNullable(text);
+            case Expr.Literal(Type own, String text) when hasType(own) -> Stream.ofNullable(text);
             case Expr.Cast(Expr.Literal(Type _, String text), Type to, boolean _)
-            when hasInteger(to) -> Stream.ofNullable(text);
+            when hasType(to) -> Stream.ofNullable(text);
             default -> Stream.empty();
         };
     }
 
-    private static boolean hasInteger(Type type) {
-        return type.equals(Type.INTEGER) || type.children().stream().anyMatch(UntypedUses::hasInteger);
+    private boolean hasType(Type other) {
+        return other.equals(type) || other.children().stream().anyMatch(this::hasType);
     }
 }

@@ -19,6 +19,10 @@ final class OtherSpellings {
 
     private static final Pattern VALID_CLOCK = Pattern.compile("([01]?\\d|2[0-4]):[0-5]\\d(:([0-5]\\d|60))?");
 
+    /** Among numbers alone, one that stands apart is no part of the day. */
+    private static final Pattern LONE_CLOCK =
+            Pattern.compile("(?<![^ T])" + VALID_CLOCK.pattern() + "(\\.\\d+)?(?![\\d:.])");
+
     /** A count of seconds or of recent days, or a day with its clock in one number. Zeros or nines alone stand for no date. */
     private static final Pattern COUNT =
             Pattern.compile("(?<!\\d)(?!(0+|9+)\\b)(\\d{9}|\\d{7}(?!\\d)|^[2-6]\\d{4}([.,]\\d+)?$)");
@@ -46,11 +50,12 @@ final class OtherSpellings {
             return hasDay(usual.group("day"))
                     && (clock == null || VALID_CLOCK.matcher(clock).matches());
         }
-        return !VALID_CLOCK.matcher(bare).matches()
-                && (COUNT.matcher(bare).find()
-                        || hasDay(bare)
-                        || COMPACT.stream()
-                                .anyMatch(day -> hasDay(day.matcher(bare).replaceAll("$1-$2-$3"))));
+        String rest = WORD.matcher(bare).find()
+                ? bare
+                : LONE_CLOCK.matcher(bare).replaceFirst("").strip();
+        return COUNT.matcher(rest).find()
+                || hasDay(rest)
+                || COMPACT.stream().anyMatch(day -> hasDay(day.matcher(rest).replaceAll("$1-$2-$3")));
     }
 
     /** Three numbers in a row, or a day and a year beside a word, which may be a month in any language. */

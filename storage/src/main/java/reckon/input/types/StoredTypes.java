@@ -1,6 +1,7 @@
 package reckon.input.types;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -40,10 +41,29 @@ public final class StoredTypes {
         return merged(type, other, (own, others) -> own.equals(NOTHING) ? others : own);
     }
 
-    /** A bare NULL is published as an INTEGER. So such a field has no type of its own, if it is declared as another. */
+    /**
+     * A bare NULL is published as an INTEGER, so that has no type of its own if it is declared as another. Nothing tells whether
+     * one inside a list or struct has values, so it stays if it is declared as a number, beside which no text loses anything.
+     */
     public static Type yieldingTo(Type declared, Type published) {
+        boolean isNested = !published.children().isEmpty();
         return merged(
-                published, declared, (own, others) -> own.equals(Type.INTEGER) && !others.equals(own) ? NOTHING : own);
+                published,
+                declared,
+                (own, others) -> own.equals(Type.INTEGER) && !others.equals(own) && !(isNested && isNumber(others))
+                        ? NOTHING
+                        : own);
+    }
+
+    /** Beside other nights' numbers, a published NULL counts as the INTEGER that it is stored as. */
+    public static Type besideNulls(Type common, Collection<Type> published) {
+        return published.contains(NOTHING) && !common.equals(NOTHING) && isNumber(common)
+                ? Widening.common(List.of(common, Type.INTEGER), false).orElse(common)
+                : common;
+    }
+
+    private static boolean isNumber(Type type) {
+        return type.isExact() || type.isFloatingPoint();
     }
 
     /** @param choice is given each leaf that has a counterpart in the other type, and that counterpart */
