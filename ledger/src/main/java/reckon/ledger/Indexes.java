@@ -59,6 +59,9 @@ public final class Indexes {
     /** The keys that an amendment names, but no run has yet. */
     private final Set<String> awaited = new HashSet<>();
 
+    /** For claims that were ever forgotten, the latest run that is known to have committed before the first time. */
+    private final Map<Amendment.Forgotten, Run> forgottenAfter = new HashMap<>();
+
     /** A night asks the same questions several times, and each takes a pass over all runs. */
     private final Map<Question, IndexHistory> histories = new ConcurrentHashMap<>();
 
@@ -75,6 +78,7 @@ public final class Indexes {
             run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
         }
         amendments.forEach(batch -> batch.amendments().forEach(this::apply));
+        dateForgettings(amendments);
         entries.values().forEach(LayeredMap::settled);
         LayeredMap<List<String>> byKey = new LayeredMap<>();
         runs.all().forEach(run -> byKey.put(run.key(), kindOf(run)));
@@ -93,6 +97,7 @@ public final class Indexes {
         skips.putAll(earlier.skips);
         kinds.putAll(earlier.kinds);
         awaited.addAll(earlier.awaited);
+        forgottenAfter.putAll(earlier.forgottenAfter);
         run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
         declared = earlier.declared.copy().settled();
         declared.put(run.key(), kindOf(run));
@@ -147,6 +152,21 @@ public final class Indexes {
             case Amendment.Forgotten forgotten ->
                 heldBy(index, forgotten.run()).ifPresent(held -> put(index, held.run(), Origin.FORGOTTEN, null));
             case Amendment.Exempted exempted -> exemptions.add(exempted);
+        }
+    }
+
+    /** Amendments have no time, but each comes after the runs that it or an earlier one names. */
+    private void dateForgettings(List<Amendment.Batch> batches) {
+        Optional<Run> latest = Optional.empty();
+        for (Amendment.Batch batch : batches) {
+            Stream<Run> named =
+                    batch.amendments().stream().flatMap(each -> keyIn(each).flatMap(runs::find).stream());
+            latest = Stream.concat(latest.stream(), named).max(PublishedRuns.IN_TURNS);
+            for (Amendment each : batch.amendments()) {
+                if (each instanceof Amendment.Forgotten forgotten) {
+                    latest.ifPresent(run -> forgottenAfter.putIfAbsent(forgotten, run));
+                }
+            }
         }
     }
 
@@ -354,7 +374,7 @@ public final class Indexes {
         return kinds.keySet().stream().anyMatch(kind -> kind.contains(index) && !Collections.disjoint(kind, others));
     }
 
-    /** What {@code claimed} showed to the run, but for {@link #amendedBefore}. */
+    /** What {@code claimed} showed to the run if it read that, but for {@link #amendedBefore}. */
     public List<IndexHistory.Held> seenBy(Run run, String index) {
         return entriesBefore(run, index)
                 .flatMap(entry -> heldBy(index, entry.run.key()).stream())
@@ -367,9 +387,14 @@ public final class Indexes {
                 .flatMap(index -> entriesBefore(run, index))
                 .filter(entry -> entry.claims == null
                         ? entry.origin == Origin.FORGOTTEN
-                        : !declaredAsMany(entry.run, entry.claims))
+                        : !declaredAsMany(entry.run, entry.claims) || mayHaveLacked(run, entry.run, entry.claims))
                 .map(entry -> entry.run.key())
                 .toList();
+    }
+
+    private boolean mayHaveLacked(Run reader, Run holder, Claims held) {
+        Run before = forgottenAfter.get(new Amendment.Forgotten(holder.key(), held.index()));
+        return before != null && PublishedRuns.IN_TURNS.compare(before, reader) < 0;
     }
 
     private static boolean declaredAsMany(Run run, Claims held) {
@@ -385,7 +410,7 @@ public final class Indexes {
         Lists.join(earlier, List.of(run))
                 .forEach(each -> runs.lineFrom(each.profile().replaces()).forEach(old -> replaced.add(old.key())));
         return earlier.stream()
-                .filter(other -> run.profile().use().claimed().contains(index) && !replaced.contains(other.key()))
+                .filter(other -> !replaced.contains(other.key()))
                 .flatMap(other -> entryOf(index, other.key()).stream());
     }
 

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.plan.Lists;
 
 /** Unique indexes over a lake's table, and what the catalog shows of them. */
 abstract class IndexCases {
@@ -56,6 +58,51 @@ abstract class IndexCases {
         String adoption = report.replaceFirst("(?s).*(adopt-[-\\w]+).*", "$1");
         assertThat(LAKE.folder.filesOf(List.of(adoption))).containsKey("adopted_duplicates");
         assertServesOnly("arrears", "a*", keys);
+    }
+
+    @Test
+    void aNightIsRebuiltFromItsOwnSnapshot() throws IOException {
+        spark("dues", "CREATE TABLE @ AS SELECT * FROM range(1, 4, 1, 1)");
+        String first = LAKE.readers
+                .spark("SELECT CAST(snapshot_id AS STRING) FROM lake.db.dues.snapshots")
+                .getFirst()
+                .replaceAll("[^-0-9]", "");
+        String sql = "CREATE TABLE dues AS FROM iceberg_scan('db/dues'); CREATE UNIQUE INDEX billed_dues ON dues (id)";
+        List<Path> before = inputRecords();
+        LAKE.folder.run("dues-1", sql, LAKE.tables()).expect(0);
+        List<Path> records = Lists.filter(inputRecords(), record -> !before.contains(record));
+        LAKE.folder.call("retire", "dues-1", "--forget").expect(0);
+        spark("dues", "DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (4)");
+
+        rebuildDues(sql).expect(0);
+        assertThat(claimedDues("dues-seen-1")).containsExactly("1", "2", "3");
+
+        for (Path record : records) {
+            Files.delete(record);
+        }
+        assertThat(rebuildDues(sql, "--unverified").expect(2).err()).contains("snapshot_from_id");
+        rebuildDues(sql.replace("'db/dues'", "'db/dues', snapshot_from_id = " + first), "--unverified")
+                .expect(0);
+        assertThat(claimedDues("dues-seen-2")).containsExactly("1", "2", "3");
+    }
+
+    private static Reckon.Result rebuildDues(String sql, Object... options) throws IOException {
+        LAKE.folder.call("index", "forget", "billed_dues", "--all").expect(0);
+        Path file = Files.writeString(LAKE.scratch.resolve("dues.sql"), sql);
+        List<Object> words = List.of("index", "adopt", file, "--run=dues-1", "--input", LAKE.tables());
+        return LAKE.folder.call(Lists.join(words, List.of(options)).toArray());
+    }
+
+    private static List<String> claimedDues(String key) {
+        String sql = "CREATE TABLE dues_seen AS FROM claimed('billed_dues')";
+        return RunningCluster.table(LAKE.folder.run(key, sql, LAKE.tables()).expect(0).json(), "dues_seen");
+    }
+
+    private static List<Path> inputRecords() throws IOException {
+        try (var files = Files.list(Path.of(LAKE.folder.cluster().warehouse(), ".reckon"))) {
+            return files.filter(file -> file.getFileName().toString().startsWith("input-"))
+                    .toList();
+        }
     }
 
     private static List<String> ids(String key, String sql, Object... options) {

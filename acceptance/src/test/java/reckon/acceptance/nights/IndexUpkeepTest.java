@@ -461,6 +461,59 @@ class IndexUpkeepTest {
     }
 
     @Test
+    void claimsThatWereForgottenAndAdoptedAgainMayHaveBeenMissingMeanwhile() throws IOException {
+        String sql = IDS.replace(";", " ANTI JOIN claimed('$own') USING (id) ORDER BY id LIMIT 3;") + INDEX;
+        List<String> forgetFirst = List.of("index", "forget", "$own", "--run", office.key("first"));
+        office.publish("first", sql);
+        office.call(forgetFirst).expect(0);
+        office.write("in.parquet", "FROM range(2, 6) t(id)");
+        office.publish("second", sql);
+        office.adoptRuns(sql, "first").expect(0);
+        office.retire("second");
+        office.call(List.of("index", "forget", "$own", "--run", office.key("second")))
+                .expect(0);
+        assertThat(office.adopt(sql, "--run=$own-second").expect(2).err()).contains("forget those that it ran without");
+
+        office.call(forgetFirst).expect(0);
+        office.adopt(sql, "--run=$own-second", "--unverified").expect(0);
+        assertThat(office.refusal("all", IDS + INDEX)).contains("3 key(s)", "(2) by", "(4) by");
+    }
+
+    @Test
+    void theClaimsOfANightThatIsGoneStandInForItsTable() throws IOException {
+        String earlier = "read_parquet('published/$own-*/$own_billed/*.parquet', columns = {id: 'BIGINT'})";
+        String sql = IDS.replace(";", " ANTI JOIN " + earlier + " USING (id);") + INDEX;
+        office.publish("first", sql);
+        office.write("in.parquet", "FROM range(2, 5) t(id)");
+        office.publish("second", sql);
+        List.of("first", "second").forEach(office::retire);
+        office.call(List.of("index", "forget", "$own", "--run", office.key("second")))
+                .expect(0);
+        assertThat(office.adopt(sql, "--run=$own-second", "--unverified")
+                        .expect(2)
+                        .err())
+                .contains("would give it 3", office.key("first"), "claimed(");
+
+        office.adopt(sql.replace(earlier, "claimed('$own')"), "--run=$own-second", "--unverified")
+                .expect(0);
+        assertThat(office.refusal("all", IDS + INDEX))
+                .contains("(2) by '" + office.key("first"), "(3) by '" + office.key("second"));
+    }
+
+    /** Up to 0.9.0, every night pinned all folders. */
+    @Test
+    void aNightIsRebuiltThoughItPinnedFoldersThatItsFilterNowRulesOut() throws IOException {
+        office.write("day=1/a.parquet", "FROM range(3) t(id)");
+        office.write("day=2/a.parquet", "FROM range(3, 6) t(id)");
+        String sql = NO_IDS.replace("'in*.parquet'", "'day=*/a.parquet' WHERE %s");
+        office.publish("first", sql.formatted("id > 2"));
+
+        office.adopt(sql.formatted("day = 2") + INDEX, "--run=$own-first").expect(0);
+
+        assertThat(office.refusal("again", sql.formatted("true") + INDEX)).contains("3 key(s)", "(3) by");
+    }
+
+    @Test
     void aNightIsRebuiltWithTheNumbersThatItDrew() throws IOException {
         String sql = """
                 CREATE TABLE $own_invoices AS SELECT next_number('$own', row_number() OVER (ORDER BY id)) AS n, id FROM 'in.parquet';

@@ -27,6 +27,10 @@ import reckon.plan.Lists;
 /** Claims that are computed from a night's old input, where a test needs a cluster of its own. */
 class RebuiltClaimsTest {
     private static final Object[] SMALL = {"--workers", 1, "--worker-memory", "600m"};
+    private static final Object[] TWO_SLOTS = {"--workers", 1, "--worker-memory", "900m", "--slots", 2};
+    private static final String ENDLESS = "FROM range(1000000000000000) t(i) WHERE hash(i) = 7";
+    private static final String NOT_BILLED_BEFORE =
+            " ANTI JOIN read_parquet('published/*day/billed/*.parquet', columns = {id: 'BIGINT'}) USING (id)";
 
     @Test
     void theManualsMoveToManyNightsBillsWhatTheOldNightPassedOverAndNothingTwice(@TempDir Path folder)
@@ -143,8 +147,7 @@ class RebuiltClaimsTest {
 
     @Test
     void aNightIsRebuiltWithoutACorrectionThatCameWhileItRan(@TempDir Path folder) throws IOException {
-        try (RunningCluster cluster =
-                new RunningCluster(folder, "--workers", 1, "--worker-memory", "900m", "--slots", 2)) {
+        try (RunningCluster cluster = new RunningCluster(folder, TWO_SLOTS)) {
             cluster.writeInput("in.parquet", "FROM range(1, 4) t(id)");
             long rows = 5_000_000;
             while (!isCorrectedMeanwhile(cluster, rows)) {
@@ -152,23 +155,15 @@ class RebuiltClaimsTest {
             }
             cluster.call("retire", "night-" + rows, "--forget").expect(0);
             cluster.call("index", "forget", "ids" + rows, "--all").expect(0);
-            List<Object> adopt = List.of(
-                    "index",
-                    "adopt",
-                    cluster.pipeline(nightOf(rows)),
-                    "--run=night-" + rows,
-                    "--input",
-                    cluster.input());
-            assertThat(cluster.call(adopt.toArray()).expect(2).err()).contains("-b' was published while", "not read");
+            deleteAccountsIn(cluster.warehouse());
 
             cluster.call(
                             "index",
                             "adopt",
-                            cluster.pipeline(nightOf(rows).replace("range(" + rows, "range(1")),
+                            cluster.pipeline(nightOf(rows)),
                             "--run=night-" + rows,
                             "--input",
-                            cluster.input(),
-                            "--unverified")
+                            cluster.input())
                     .expect(0);
 
             assertThat(table(
@@ -178,6 +173,65 @@ class RebuiltClaimsTest {
                             "seen"))
                     .containsExactly("2", "3");
         }
+    }
+
+    @Test
+    void aNightIsRebuiltWithTheCorrectionThatPassedItInTheQueue(@TempDir Path folder) throws IOException {
+        try (RunningCluster cluster = new RunningCluster(folder, TWO_SLOTS)) {
+            String sql = loseANightThatACorrectionPassed(cluster, "", "SELECT 2 AS id");
+            adoptTuesday(cluster, sql).expect(0);
+            assertThat(claimedIds(cluster)).containsExactly("1", "3");
+        }
+    }
+
+    @Test
+    void theCountOfItsKeysTellsWhatAReaderOfItsOwnTablesHasSeen(@TempDir Path folder) throws IOException {
+        try (RunningCluster cluster = new RunningCluster(folder, TWO_SLOTS)) {
+            String sql = loseANightThatACorrectionPassed(cluster, NOT_BILLED_BEFORE, "FROM (VALUES (2), (3)) t(id)");
+            adoptTuesday(cluster, sql, "--unverified").expect(0);
+            assertThat(claimedIds(cluster)).containsExactly("1");
+        }
+    }
+
+    @Test
+    void whereNothingTellsWhatItHasSeenTheOperatorNamesIt(@TempDir Path folder) throws IOException {
+        try (RunningCluster cluster = new RunningCluster(folder, TWO_SLOTS)) {
+            String sql = loseANightThatACorrectionPassed(cluster, NOT_BILLED_BEFORE, "SELECT 2 AS id");
+            assertThat(adoptTuesday(cluster, sql, "--unverified").expect(2).err())
+                    .contains("whether it read 'holds-b'");
+
+            adoptTuesday(cluster, sql.replace("holds-*", "holds-b"), "--unverified")
+                    .expect(0);
+            assertThat(claimedIds(cluster)).containsExactly("1", "3");
+        }
+    }
+
+    /** It bills the ids 1 to 3 but for those on hold, which is 1 until the correction. Returns its SQL. */
+    private static String loseANightThatACorrectionPassed(RunningCluster cluster, String join, String correction)
+            throws IOException {
+        String index = "CREATE UNIQUE INDEX ids ON billed (id);";
+        String sql = "CREATE TABLE billed AS FROM 'in.parquet' ANTI JOIN 'published/holds-*/holds/*.parquet' USING (id)"
+                + join + ";" + index;
+        cluster.writeInput("in.parquet", "FROM range(1, 4) t(id)");
+        cluster.run("holds-a", "CREATE TABLE holds AS SELECT 1 AS id").expect(0);
+        submit(cluster, "endless", "CREATE TABLE billed AS FROM 'in.parquet';" + index + ENDLESS, "running");
+        submit(cluster, "tuesday", sql, "queued");
+        cluster.run("holds-b", "CREATE TABLE holds AS " + correction, "--replaces=holds-a", "--priority=high")
+                .expect(0);
+        cluster.call("cancel", "endless");
+        Wait.until("it is published", () -> stateOf(cluster, "tuesday").equals("published"));
+        cluster.call("retire", "tuesday", "--forget").expect(0);
+        cluster.call("index", "forget", "ids", "--all").expect(0);
+        deleteAccountsIn(cluster.warehouse());
+        return sql;
+    }
+
+    private static List<String> claimedIds(RunningCluster cluster) throws IOException {
+        return table(
+                cluster.run("seen", "CREATE TABLE seen AS FROM claimed('ids')")
+                        .expect(0)
+                        .json(),
+                "seen");
     }
 
     /** The longer its check, the likelier the correction is in time. */
@@ -209,13 +263,15 @@ class RebuiltClaimsTest {
             cluster.run("tuesday", plain).expect(0);
             cluster.call("index", "adopt", cluster.pipeline(night), "--run=tuesday", "--skip")
                     .expect(0);
-            submit(cluster, "endless", night + "FROM range(1000000000000000) t(i) WHERE hash(i) = 7", "running");
+            submit(cluster, "endless", night + ENDLESS, "running");
             submit(cluster, "wednesday", night, "queued");
             Path inTheWay = Files.createDirectories(cluster.warehouse().resolve("wednesday/foreign"));
             cluster.call("cancel", "endless");
             Wait.until("it is committed", () -> stateOf(cluster, "wednesday").equals("committed"));
 
             assertThat(adoptTuesday(cluster, night).expect(2).err()).contains("'wednesday', which is committed");
+            String reader = night.replace("'in.parquet'", "'in.parquet' ANTI JOIN claimed('ids') USING (id)");
+            assertThat(adoptTuesday(cluster, reader).expect(2).err()).contains("'wednesday', which is committed");
             Files.delete(inTheWay);
             Wait.until("it is published", () -> stateOf(cluster, "wednesday").equals("published"));
             assertThat(adoptTuesday(cluster, night).expect(0).out()).contains("3 key(s)");

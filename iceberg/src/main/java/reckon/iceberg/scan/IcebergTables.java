@@ -20,6 +20,7 @@ import reckon.input.table.Tables;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 import reckon.plan.night.InputRecord;
 
 /** Finds the metadata file of each table for one admission. A table that is named twice gets the same one. */
@@ -42,6 +43,13 @@ public final class IcebergTables implements Tables {
     /** @param earlierInput what the run has pinned before, if it has. Its tables stay as they were then. */
     public IcebergTables(Supplier<Optional<InputRecord>> earlierInput) {
         this.earlierInput = earlierInput;
+    }
+
+    /** Whether it scans a table, and names neither a metadata file nor a snapshot. */
+    public static boolean followsItsTable(SourceSpec spec) {
+        return spec.isTable()
+                && !spec.options().containsKey(SNAPSHOT)
+                && !spec.globs().getFirst().endsWith(SUFFIX);
     }
 
     @Override

@@ -1,14 +1,12 @@
 package reckon.coordinator.admission;
 
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.coordinator.Majority;
 import reckon.coordinator.planning.PublishedView;
 import reckon.ledger.Run;
-import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.night.InputRecord;
 import reckon.warehouse.Records;
@@ -17,13 +15,7 @@ import reckon.warehouse.Records;
 public final class EarlierInput {
     private EarlierInput() {}
 
-    /** None if the key has no run, or one without a plan. */
-    public static Collection<String> of(Majority majority, Records records, @Nullable String key) {
-        return recordOf(majority, records, key)
-                .map(record -> Lists.map(record.files(), InputRecord.File::path))
-                .orElse(List.of());
-    }
-
+    /** Empty if the key has no run, or one without a plan or a listing. */
     public static Optional<InputRecord> recordOf(Majority majority, Records records, @Nullable String key) {
         record Open(Run run, byte[] plan) {}
         Optional<Open> open = majority.read(view -> Optional.ofNullable(key)
@@ -42,6 +34,13 @@ public final class EarlierInput {
         }
         return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find))
                 .flatMap(run -> InputVersions.storedRecordOf(records, run));
+    }
+
+    /** Empty if the warehouse has lost it, too. */
+    public static Optional<InputRecord> ifKept(Records records, Run run) {
+        return Optional.ofNullable(run.profile().night())
+                .filter(night -> !night.input().isEmpty() && records.exists(night.input()))
+                .flatMap(_ -> InputVersions.storedRecordOf(records, run));
     }
 
     /** A filter on the clock chooses among a table's files, so a repeat is planned for its run's time. */

@@ -5,7 +5,6 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,19 +180,16 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
                 .containsAll(Lists.map(standingBeside(target.index, keys), IndexHistory.Held::run));
     }
 
-    /** Computes the keys of each query, and keeps none. */
-    boolean areTheSame(Target target, List<Keys> queries, PipelineRequest request, Scene scene) {
-        // The outline of a table of one number holds that number.
-        Set<List<TableOutline>> found = new HashSet<>();
-        for (Keys keys : queries) {
-            String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
-            PipelineRequest own = requestFor(key, List.of(keys), AdoptionSql.fingerprint(keys, target.names), request);
-            withOwnRun(key, target, own, view -> scene.published.apply(view).show(scene.claimed), run -> {
-                found.add(run.profile().contents());
-                services.majority().apply(new Command.Retire(key, true));
-            });
-        }
-        return found.size() == 1;
+    /** Computes the keys and keeps none. Returns the outlines of {@link AdoptionSql#fingerprint}'s tables. */
+    List<TableOutline> tryOut(Target target, Keys keys, PipelineRequest request, Scene scene) {
+        List<TableOutline> found = new ArrayList<>();
+        String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
+        PipelineRequest own = requestFor(key, List.of(keys), AdoptionSql.fingerprint(keys, target.names), request);
+        withOwnRun(key, target, own, view -> scene.published.apply(view).show(scene.claimed), run -> {
+            found.addAll(run.profile().contents());
+            services.majority().apply(new Command.Retire(key, true));
+        });
+        return found;
     }
 
     /** A run stands from its commit, but its claims can be compared only once it is visible. */
@@ -252,6 +248,8 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
 
     private void withOwnRun(
             String key, Target target, PipelineRequest request, Consumer<PublishedView> view, Consumer<Run> reader) {
+        // It would queue behind such a run, which may itself wait for these claims.
+        awaitCommitsIn(target.index);
         admission.awaitedAdoptions.put(key, view);
         try {
             reader.accept(publish(key, target, request));

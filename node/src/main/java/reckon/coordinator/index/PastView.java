@@ -1,13 +1,14 @@
 package reckon.coordinator.index;
 
 import java.lang.module.ModuleDescriptor.Version;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import reckon.api.RunStatus;
 import reckon.coordinator.RunRecords;
 import reckon.coordinator.planning.Planning;
@@ -26,8 +27,9 @@ import reckon.plan.night.RunAccount;
 /**
  * What {@code published/} showed to a run, as far as that is still there.
  *
+ * @param meanwhile the runs that changed what its paths show while it was open, in the order of their commits, unless a
+ *     record tells whether it saw them
  * @param gone the runs that it may have read, and that are retired or lost
- * @param meanwhile those that changed what its paths show while it was open, so that it may or may not have seen them
  */
 record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<Run> meanwhile, List<Run> gone) {
     /** Earlier releases gave a run's clock microseconds, and did not keep them. */
@@ -36,7 +38,9 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
     /** It blocks. */
     static PastView of(Run run, ClaimBuilder builder) {
         Optional<RunAccount> account = accountOf(run, builder);
-        List<String> pinned = account.map(RunAccount::covers).orElse(List.of());
+        // The ledger lists all that a run was shown, unless it reads its own tables. The account has those it pinned.
+        List<String> shown = figuresOf(run).covers();
+        List<String> read = Lists.join(shown, account.map(RunAccount::covers).orElse(List.of()));
         PublishedRuns atItsCommit = builder.admission().visibleRuns().upTo(run);
         List<PublishedPath> paths = run.profile().paths();
         // It last started after the latest run with which it takes turns, and so saw all that was committed before
@@ -46,15 +50,30 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
                 .mapToLong(other -> other.profile().use().turn())
                 .max()
                 .orElse(0);
-        List<Run> meanwhile = Lists.filter(
+        Set<String> seen = read.stream()
+                .flatMap(key -> atItsCommit.lineFrom(key).stream())
+                .map(Run::key)
+                .collect(Collectors.toSet());
+        List<Run> unlisted = Lists.filter(
                 atItsCommit.all(),
                 other -> !other.key().equals(run.key())
                         && atItsCommit.wouldChange(other, paths)
                         && !takeTurns(run, other)
                         && other.profile().use().turn() >= turnBefore
-                        && !pinned.contains(other.key())
-                        && endMillisOf(other) >= run.admittedAtMillis());
-        PublishedRuns then = atItsCommit.only(other -> !meanwhile.contains(other) || !wentFirst(run, other, pinned));
+                        && !seen.contains(other.key())
+                        && other.admittedAtMillis() + 1000 * figuresOf(other).seconds() >= run.admittedAtMillis());
+        List<Run> unseen = Lists.filter(
+                unlisted,
+                other -> (!shown.isEmpty() && paths.stream().anyMatch(path -> atItsCommit.wouldShow(other, path)))
+                        || atItsCommit.lineFrom(other.key()).stream()
+                                .anyMatch(former -> read.contains(former.key())
+                                        && paths.stream().noneMatch(path -> path.names(former.key()))));
+        PublishedRuns then = atItsCommit.only(other -> !unseen.contains(other));
+        List<Run> meanwhile = unlisted.stream()
+                .filter(other -> !unseen.contains(other))
+                .sorted(Comparator.comparingLong(other -> other.profile().use().turn()))
+                .toList();
+        PublishedRuns earliest = then.only(other -> !meanwhile.contains(other));
         return new PastView(
                 run,
                 account,
@@ -65,7 +84,9 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
                         other -> !other.key().equals(run.key())
                                 && paths.stream()
                                         .anyMatch(path -> then.wouldShow(other, path)
-                                                && (then.stands(other) || path.names(other.key())))
+                                                && (then.stands(other)
+                                                        || earliest.stands(other)
+                                                        || path.names(other.key())))
                                 && !isThere(other, builder)));
     }
 
@@ -88,23 +109,9 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
                         one.result().drawn().keySet(), other.result().drawn().keySet());
     }
 
-    private static double endMillisOf(Run run) {
+    private static RunStatus.Figures figuresOf(Run run) {
         String figures = run.result().summary();
-        return run.admittedAtMillis()
-                + (figures.isEmpty()
-                        ? 0
-                        : 1000
-                                * Json.TEXT
-                                        .readValue(figures, RunStatus.Figures.class)
-                                        .seconds());
-    }
-
-    /** As far as can be told, since a reader that was sent back to the queue has started again later. */
-    private static boolean wentFirst(Run reader, Run writer, List<String> pinned) {
-        return pinned.stream().anyMatch(key -> key.equals(writer.profile().replaces()))
-                || reader.terms().priority().isAbove(writer.terms().priority())
-                || (reader.terms().priority() == writer.terms().priority()
-                        && reader.admittedAtMillis() < writer.admittedAtMillis());
+        return figures.isEmpty() ? RunStatus.Figures.NONE : Json.TEXT.readValue(figures, RunStatus.Figures.class);
     }
 
     boolean knowsItsClock() {
@@ -112,20 +119,16 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
                 .isPresent();
     }
 
-    /** Empty unless one of the tables reads what was published while the run was open. */
-    Optional<String> doubtAbout(Pipeline pipeline, Collection<String> tables) {
-        return meanwhile.stream()
-                .filter(other -> tables.stream()
-                        .anyMatch(
-                                readersOf(pipeline, glob -> then.wouldChange(other, List.of(new PublishedPath(glob))))
-                                        ::contains))
-                .findFirst()
-                .map(other ->
-                        "Run '%s' was published while '%s' was open, and is taken as %s by it, of which there is no record."
-                                .formatted(
-                                        other.key(),
-                                        run.key(),
-                                        then.find(other.key()).isPresent() ? "read" : "not read"));
+    /** Those of {@link #meanwhile} that change what a pattern of the pipeline finds. A key that it names is no question. */
+    List<Run> doubtfulFor(Pipeline pipeline) {
+        List<PublishedPath> patterns = Lists.filter(
+                Lists.map(Planning.publishedPaths(pipeline.sources()), PublishedPath::new),
+                path -> path.namedKeys().isEmpty());
+        return Lists.filter(meanwhile, other -> then.wouldChange(other, patterns));
+    }
+
+    PastView without(List<Run> unseen) {
+        return new PastView(run, account, then.only(other -> !unseen.contains(other)), List.of(), gone);
     }
 
     static boolean isThere(Run run, ClaimBuilder builder) {
@@ -140,6 +143,7 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
     }
 
     PublishedView shownBy(PublishedView view) {
+        view.rebuild(run);
         return run.profile().recorded() && run.profile().reads().isEmpty() ? view : view.asSeenBy(run, then, gone);
     }
 

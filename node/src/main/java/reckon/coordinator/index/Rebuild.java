@@ -18,9 +18,11 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
+import reckon.coordinator.admission.EarlierInput;
 import reckon.coordinator.admission.InputVersions;
 import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.admission.Variables;
+import reckon.iceberg.scan.IcebergTables;
 import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.Indexes;
 import reckon.ledger.Run;
@@ -33,6 +35,7 @@ import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.index.IndexHistory;
+import reckon.plan.index.IndexUse;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
@@ -53,8 +56,6 @@ import reckon.sql.script.Wording;
  * @param warnings gets what could not be proved
  */
 record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified, Collection<String> warnings) {
-    private static final List<Integer> TRIED_MICROSECONDS = List.of(0, 538, 999);
-
     void adopt(Run run, List<String> names) {
         Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         requireItsVariables(run);
@@ -62,27 +63,35 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         Pipeline pipeline = builder.bind(request, admitted, past::shownBy);
         // A restore loses a night's tables and records with its claims. Its very request needs none of them as proof.
         boolean isProved = isItsVeryRequest(run, pipeline.sources()) && dependsOnlyOnItsRequest(pipeline, past);
-        Optional<String> doubt = doubtAboutWhatItRead(run, pipeline, names, past);
+        requireItsSnapshots(run, pipeline.sources());
+        Optional<String> doubt = doubtAboutWhatItRead(run, pipeline, names);
         if (doubt.isPresent() && !PastView.isThere(run, builder)) {
             goOnWithout(doubt.get() + " So this pipeline may choose other rows than it billed.");
         }
         Consumer<String> onOtherCount = complaint -> {
-            require(doubt.isPresent() && isItsVeryRequest(run, pipeline.sources()), complaint);
+            require(doubt.isPresent() && isItsVeryRequest(run, pipeline.sources()), complaint + adviceOn(past.gone()));
             goOnWithout(complaint + " " + doubt.orElseThrow());
         };
         new Rebuild(builder, request, unverified || isProved, warnings).adopt(run, names, pipeline, past, onOtherCount);
     }
 
+    private static String adviceOn(List<Run> gone) {
+        return gone.isEmpty()
+                ? ""
+                : (" It read runs that are gone, such as '%s'. In a copy of the SQL, put what they held in place of their"
+                                + " path: claimed('INDEX') for the keys that they billed, or else VALUES.")
+                        .formatted(gone.getLast().key());
+    }
+
     /** An equal count of keys settles no such doubt, since one row can take the place of another. */
-    private Optional<String> doubtAboutWhatItRead(Run run, Pipeline pipeline, List<String> indexes, PastView past) {
+    private Optional<String> doubtAboutWhatItRead(Run run, Pipeline pipeline, List<String> indexes) {
         Map<String, String> tables =
                 new TreeMap<>(Declarations.of(request.file(), request.sql()).indexedTables());
         tables.keySet().retainAll(indexes);
         List<Integer> readers = ClaimedKeys.linesOfReaders(request.sql());
         KeyOrigins origins = new KeyOrigins(pipeline.steps());
         return doubtAboutClaimed(run)
-                .filter(_ -> tables.values().stream().anyMatch(table -> origins.restsOn(table, readers)))
-                .or(() -> past.doubtAbout(pipeline, tables.values()));
+                .filter(_ -> tables.values().stream().anyMatch(table -> origins.restsOn(table, readers)));
     }
 
     private Optional<String> doubtAboutClaimed(Run run) {
@@ -90,7 +99,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 .findFirst()
                 .map(latest ->
                         ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
-                                        + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first.")
+                                        + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first,"
+ + " and forget those that it ran without.")
                                 .formatted(run.key(), latest));
     }
 
@@ -146,9 +156,15 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             goOnWithout("Run '%s' has no table left that this pipeline's can be compared with.".formatted(run.key()));
         }
         var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), indexed));
-        var scene = new ClaimBuilder.Scene(name -> seenBy(run, name, pipeline), past::shownBy, compared, onOtherCount);
+        KeyTrials trials = new KeyTrials(builder, request, run, target);
+        ClaimBuilder.Scene scene = trials.sceneOf(
+                        keys,
+                        past,
+                        pipeline,
+                        view -> new ClaimBuilder.Scene(
+                                name -> seenBy(run, name, pipeline, past), view::shownBy, compared, onOtherCount));
         if (!comparesKeys && Clock.isMentioned(Fragment.of(request.sql())) && !past.knowsItsClock()) {
-            requireSameKeysWithinItsMillisecond(run, target, keys, scene);
+            trials.requireSameWithinItsMillisecond(keys, micros -> asItRan(run, micros), scene);
         }
         builder.adopt(target, Map.of(keys, index.columns()), request, scene);
     }
@@ -159,26 +175,18 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 request.file(), request.sql(), now, run.result().drawn());
     }
 
-    private void requireSameKeysWithinItsMillisecond(
-            Run run, ClaimBuilder.Target target, AdoptionSql.Keys keys, ClaimBuilder.Scene scene) {
-        List<AdoptionSql.Keys> tries = Lists.map(
-                TRIED_MICROSECONDS, micros -> new AdoptionSql.Keys(run.key(), asItRan(run, micros), keys.query()));
-        require(
-                builder.areTheSame(target, tries, request, scene),
-                ("The keys of run '%s' depend on the microseconds of now(), which releases before 0.14.0 did not keep."
-                                + " It lay in the millisecond from %s, and from 0.14.0 on at its start. If you know the instant,"
-                                + " write it in place of now() in a copy of the SQL. Otherwise use --from while the run has its tables, or --skip.")
-                        .formatted(run.key(), Instant.ofEpochMilli(run.admittedAtMillis())));
-    }
-
-    private IndexHistory seenBy(Run run, String name, Pipeline pipeline) {
+    private IndexHistory seenBy(Run run, String name, Pipeline pipeline, PastView past) {
         Indexes indexes = builder.admission().visibleRuns().indexes();
         List<KeyColumn> columns = pipeline.indexes().stream()
                 .filter(index -> index.name().equals(name))
                 .map(UniqueIndex::columns)
                 .findFirst()
                 .orElse(indexes.columnsOf(name));
-        return new IndexHistory(name, columns, indexes.seenBy(run, name), null, List.of());
+        // The claims of a run that is gone may stand in for its table. A run without the index billed regardless of them.
+        IndexUse use = run.profile().use();
+        boolean isShown = use.claimed().contains(name)
+                || (use.declared().contains(name) && !past.gone().isEmpty());
+        return new IndexHistory(name, columns, isShown ? indexes.seenBy(run, name) : List.of(), null, List.of());
     }
 
     /** The columns that the pipeline and the run both give the table, without numbers and random values. */
@@ -276,6 +284,23 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         return !Clock.isMentioned(Fragment.of(request.sql()))
                 && Declarations.of(request.file(), request.sql()).indexedTables().values().stream()
                         .noneMatch(past.changedStepsOf(pipeline)::contains);
+    }
+
+    /** Without its record, a table is read as it is now, and one row may have taken the place of another. */
+    private void requireItsSnapshots(Run run, List<Source> sources) {
+        for (Source source : Lists.filter(sources, each -> IcebergTables.followsItsTable(each.spec()))) {
+            require(
+                    EarlierInput.ifKept(builder.services().warehouse().records(), run)
+                                    .isPresent()
+                            || isItsVeryRequest(run, sources)
+                            || PastView.isThere(run, builder),
+                    ("No record tells which snapshot of %s run '%s' read at %s. In a copy of the SQL, name the one that"
+                                    + " was current then with snapshot_from_id, and add --unverified.")
+                            .formatted(
+                                    source.spec().globs().getFirst(),
+                                    run.key(),
+                                    Instant.ofEpochMilli(run.admittedAtMillis())));
+        }
     }
 
     private void requireItsInput(Run run, List<Source> sources) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Laps;
 import reckon.coordinator.Majority;
@@ -39,6 +41,7 @@ import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.cost.Conditions;
+import reckon.plan.night.InputRecord;
 import reckon.planner.PlanOptions;
 import reckon.protocol.WorkerInfo;
 import reckon.s3.S3Address;
@@ -104,6 +107,7 @@ public final class ClusterPlanning {
         try {
             InputSite spread = new SpreadSite(shared, machines);
             Catalog catalog = catalogOf(request, machines, spread);
+            published.rebuilt().ifPresent(run -> recall(catalog, () -> EarlierInput.ifKept(records, run)));
             narrowing.accept(catalog);
             InputFiles input =
                     new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
@@ -150,10 +154,16 @@ public final class ClusterPlanning {
                         request.root(),
                         warehouse)
                 : Catalog.shared(spread, request.root(), warehouse);
-        catalog.recall(() -> EarlierInput.of(majority, records, request.usedKey()));
-        catalog.readTablesWith(new IcebergTables(() -> EarlierInput.recordOf(majority, records, request.usedKey())));
+        recall(catalog, () -> EarlierInput.recordOf(majority, records, request.usedKey()));
         catalog.remember(disputes);
         return catalog;
+    }
+
+    private static void recall(Catalog catalog, Supplier<Optional<InputRecord>> earlier) {
+        catalog.recall(() -> earlier.get()
+                .map(record -> Lists.map(record.files(), InputRecord.File::path))
+                .orElse(List.of()));
+        catalog.readTablesWith(new IcebergTables(earlier));
     }
 
     /** @param workers at least one */

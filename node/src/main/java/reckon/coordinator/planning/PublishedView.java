@@ -62,6 +62,7 @@ public final class PublishedView implements EarlierRuns {
     private @Nullable ComparedRuns compared;
     private boolean buildsClaims;
     private List<Run> gone = List.of();
+    private @Nullable Run rebuilt;
 
     /** @param key null if the request has none, as for {@code explain} */
     public PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
@@ -94,11 +95,20 @@ public final class PublishedView implements EarlierRuns {
     }
 
     /** For a rebuilt run, which sees these runs as it did then. It finds its own tables only by its exact key. */
-    public PublishedView asSeenBy(Run rebuilt, PublishedRuns then, List<Run> gone) {
+    public PublishedView asSeenBy(Run reader, PublishedRuns then, List<Run> gone) {
         this.gone = gone;
         runs = then;
-        replaces = rebuilt.key();
+        replaces = reader.key();
         return this;
+    }
+
+    /** The request computes this run's keys again, and so reads the folders and snapshots that it read. */
+    public void rebuild(Run run) {
+        rebuilt = run;
+    }
+
+    Optional<Run> rebuilt() {
+        return Optional.ofNullable(rebuilt);
     }
 
     boolean buildsClaims() {

@@ -28,6 +28,9 @@ import reckon.sql.script.Script;
 
 /** Writes the pipelines that compute the claims of runs which did not declare an index. */
 public final class AdoptionSql {
+    public static final String FINGERPRINT = "adopted_fingerprint";
+    public static final String KEY_COUNT = "n";
+
     private static final String OLD_NUMBER = "\"old number\"";
 
     /**
@@ -146,11 +149,11 @@ public final class AdoptionSql {
         return "SELECT " + Sql.commas(columns, Sql::identifier) + " FROM " + Sql.identifier(table);
     }
 
-    /** A pipeline whose only table has one number, which follows from the set of the keys. */
+    /** A pipeline whose table {@link #FINGERPRINT} has a number that follows from the set of the keys, and their count. */
     public static String fingerprint(Keys keys, List<String> columns) {
         return """
-                %sCREATE TABLE adopted_fingerprint AS SELECT CAST(coalesce(bit_xor(hash(%s)), 0) >> 1 AS BIGINT) AS keys \
-                FROM (SELECT DISTINCT * FROM (%s) billed(%2$s))""".formatted(keys.preamble, ClaimedKeys.keys(columns), keys.query);
+                %sCREATE TABLE %s AS SELECT CAST(coalesce(bit_xor(hash(%s)), 0) >> 1 AS BIGINT) AS keys, count(*) AS %s \
+                FROM (SELECT DISTINCT * FROM (%s) billed(%3$s))""".formatted(keys.preamble, FINGERPRINT, ClaimedKeys.keys(columns), KEY_COUNT, keys.query);
     }
 
     /** The output that has the distinct keys of the run at this position. */
