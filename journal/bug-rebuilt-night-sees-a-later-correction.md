@@ -9,4 +9,4 @@
 - **Cost.** A night that merely queued behind the run that it reads needs the flag too, if a restore has lost its record.
 - **A regression.** The first version took every later admission as unread. A second tester (a model) let a `high` correction pass a queued night, whose rebuild with `--unverified` then claimed other keys.
   Now a run counts as read if it ranks higher, or was committed before one that the night took its turn after. Only that tester's script shows it; the build has no test of this case.
-- **Still open.** Without the record this is an inference. It is wrong for a night that an adoption sent back after the correction, and for a `high` correction that came after the night's start. Only a record in the commit would settle it.
+- **Later.** The inference from the queue was wrong in further cases, and [is gone](bug-rebuild-guesses-what-a-night-read.md).
