@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -90,6 +91,37 @@ class IndexUpkeepTest {
             night.join();
         }
         office.call(forget).expect(0);
+    }
+
+    @Test
+    void forgettingGivesWayToAnAdoption() {
+        office.publish("first", IDS);
+        office.publish("second", IDS);
+        office.adoptRuns(IDS + INDEX, "first").expect(0);
+        String endless = "--from=SELECT max(hash(range) >> 1)::BIGINT FROM range(1000000000000000)";
+        var adoption = CompletableFuture.supplyAsync(
+                () -> office.adoptRuns(IDS + INDEX, "second", endless), Thread.ofVirtual()::start);
+        Wait.until("the adoption runs", () -> runningAdoption().isPresent());
+        String key = runningAdoption().orElseThrow();
+        List<String> forget = List.of("index", "forget", "$own", "--all");
+        try {
+            assertThat(office.call(forget).expect(2).err()).contains(key);
+        } finally {
+            office.call(List.of("cancel", key));
+            adoption.join();
+        }
+        office.call(forget).expect(0);
+    }
+
+    private Optional<String> runningAdoption() {
+        return office.call(List.of("status", "--json"))
+                .json()
+                .path("runs")
+                .valueStream()
+                .filter(run -> run.path("state").asString().equals("running"))
+                .map(run -> run.path("key").asString())
+                .filter(key -> key.startsWith("adopt-"))
+                .findFirst();
     }
 
     @Test

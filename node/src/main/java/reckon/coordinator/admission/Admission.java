@@ -59,8 +59,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
-    /** By their keys, the runs that are building claims for a request, and what each is shown. */
-    public final Map<String, Consumer<PublishedView>> awaitedAdoptions = new ConcurrentHashMap<>();
+    /** @param scene sets what its run is shown */
+    public record Adoption(String index, Consumer<PublishedView> scene) {}
+
+    /** By their keys, the runs that are building claims for a request. */
+    public final Map<String, Adoption> awaitedAdoptions = new ConcurrentHashMap<>();
 
     public final RunChecks checks;
 
@@ -419,7 +422,7 @@ public final class Admission {
                     services.warehouse(),
                     submission.keyAmong(published),
                     submission.request().replaces());
-            Optional.ofNullable(awaitedAdoptions.get(submission.key())).ifPresent(scene -> scene.accept(view));
+            Optional.ofNullable(awaitedAdoptions.get(submission.key())).ifPresent(own -> own.scene.accept(view));
             if (submission.isComparison()) {
                 view.compare(new ComparedRuns(services));
             }

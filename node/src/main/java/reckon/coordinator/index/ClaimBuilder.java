@@ -250,7 +250,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
             String key, Target target, PipelineRequest request, Consumer<PublishedView> view, Consumer<Run> reader) {
         // It would queue behind such a run, which may itself wait for these claims.
         awaitCommitsIn(target.index);
-        admission.awaitedAdoptions.put(key, view);
+        admission.awaitedAdoptions.put(key, new Admission.Adoption(target.index, view));
         try {
             reader.accept(publish(key, target, request));
         } finally {

@@ -2,6 +2,7 @@ package reckon.coordinator.index;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -149,12 +150,18 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                                 .indexes()
                                 .touchedBy(run.profile())
                                 .contains(name))
+                        .map(Run::key)
                         .findFirst())
-                .ifPresent(run -> {
+                // An adoption reads the claims under another name.
+                .or(() -> leadership.get().admission().awaitedAdoptions.entrySet().stream()
+                        .filter(adoption -> adoption.getValue().index().equals(name))
+                        .map(Map.Entry::getKey)
+                        .findFirst())
+                .ifPresent(key -> {
                     throw new ReckonException(
                             ReckonException.Kind.USAGE,
                             "Run '%s' is using the unique index %s. Try again when it has ended."
-                                    .formatted(run.key(), name));
+                                    .formatted(key, name));
                 });
     }
 }
