@@ -159,8 +159,7 @@ public final class Indexes {
     private void dateForgettings(List<Amendment.Batch> batches) {
         Optional<Run> latest = Optional.empty();
         for (Amendment.Batch batch : batches) {
-            Stream<Run> named =
-                    batch.amendments().stream().flatMap(each -> keyIn(each).flatMap(runs::find).stream());
+            Stream<Run> named = batch.amendments().stream().flatMap(each -> keyIn(each).flatMap(runs::find).stream());
             latest = Stream.concat(latest.stream(), named).max(PublishedRuns.IN_TURNS);
             for (Amendment each : batch.amendments()) {
                 if (each instanceof Amendment.Forgotten forgotten) {

@@ -26,6 +26,7 @@ import reckon.plan.index.UniqueIndex;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 import reckon.sql.bind.BinderTest;
+import reckon.sql.index.AdoptionSql;
 
 class IndexTest {
     private static final String OUTPUT = "CREATE TABLE Billed AS FROM 'x.csv';\n";
@@ -365,6 +366,37 @@ class IndexTest {
     void aVariableStaysAKeyBesideAFormulaOfTheClockWithItsValue() {
         String query = "SELECT getvariable('day')::TIMESTAMPTZ AS k, greatest(now(), k) AS until";
         assertThat(bind(onQuery(query), "UTC").indexes()).hasSize(1);
+    }
+
+    @Test
+    void theRepeatOfACommittedRunIsNotRefusedForItsKey() {
+        var repeat = new Histories(IndexHistory::empty, Waivers.NONE, false, true);
+        Pipeline pipeline = Binder.bind(
+                "night.sql",
+                onQuery("SELECT a || current_time AS k FROM billed"),
+                new BindSettings(Map.of(), Instant.EPOCH, "UTC", repeat),
+                BinderTest::oneColumn);
+        assertThat(pipeline.indexes()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "age(%s)",
+                "age(%s::TIMESTAMPTZ)",
+                "main.age(%s::DATE)",
+                "age(today(), %s)",
+                "(WITH age(t) AS (SELECT %s) SELECT age(t) AS a FROM age AS age(t))"
+            })
+    void aRebuiltNightCountsAgesFromItsOwnDay(String call) {
+        String night = "CREATE TEMP TABLE t AS SELECT " + call.formatted("TIMESTAMP '2020-03-01'");
+        String rebuilt =
+                AdoptionSql.asItRan("night.sql", night, Instant.parse("2020-03-04T22:00:00Z"), new TreeMap<>());
+        String age = Session.withEmptyDatabase("Asia/Tokyo", session -> {
+            session.execute(rebuilt.replace("CREATE MACRO", "CREATE TEMP MACRO"));
+            return session.evaluate("FROM t");
+        });
+        assertThat(age).isEqualTo("4 days");
     }
 
     private static String onQuery(String query) {

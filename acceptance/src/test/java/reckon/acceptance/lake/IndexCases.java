@@ -95,7 +95,8 @@ abstract class IndexCases {
 
     private static List<String> claimedDues(String key) {
         String sql = "CREATE TABLE dues_seen AS FROM claimed('billed_dues')";
-        return RunningCluster.table(LAKE.folder.run(key, sql, LAKE.tables()).expect(0).json(), "dues_seen");
+        return RunningCluster.table(
+                LAKE.folder.run(key, sql, LAKE.tables()).expect(0).json(), "dues_seen");
     }
 
     private static List<Path> inputRecords() throws IOException {

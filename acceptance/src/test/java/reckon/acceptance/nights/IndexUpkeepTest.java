@@ -414,6 +414,14 @@ class IndexUpkeepTest {
     }
 
     @Test
+    void columnsOfTheClockNeedNoAliasToBeRebuilt() throws IOException {
+        String sql = "CREATE TABLE $own_billed AS SELECT id, now(), age(to_timestamp(id)) FROM 'in.parquet';";
+        office.publish("first", sql);
+        office.adopt(sql + INDEX, "--run=$own-first").expect(0);
+        office.assertClaimed(sql + INDEX);
+    }
+
+    @Test
     void aKeyOfTheInstantIsRefusedInAStatementThatRunsWhole() {
         String sql = "CREATE TABLE $own_billed AS SELECT id || now() AS id FROM 'in.parquet' LIMIT 100%;" + INDEX;
         assertThat(office.refusal("first", sql)).contains("the instant of the run");

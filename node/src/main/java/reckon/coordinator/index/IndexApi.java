@@ -160,8 +160,7 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                 .ifPresent(key -> {
                     throw new ReckonException(
                             ReckonException.Kind.USAGE,
-                            "Run '%s' is using the unique index %s. Try again when it has ended."
-                                    .formatted(key, name));
+                            "Run '%s' is using the unique index %s. Try again when it has ended.".formatted(key, name));
                 });
     }
 }

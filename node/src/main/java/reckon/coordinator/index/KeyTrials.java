@@ -68,9 +68,10 @@ record KeyTrials(ClaimBuilder builder, PipelineRequest request, Run run, ClaimBu
         TableOutline found = Lists.filter(tables, table -> table.table().equals(AdoptionSql.FINGERPRINT))
                 .getFirst();
         tables.remove(found);
-        long count = Long.parseLong(Lists.filter(found.spans(), span -> span.column().equals(AdoptionSql.KEY_COUNT))
-                .getFirst()
-                .least());
+        long count =
+                Long.parseLong(Lists.filter(found.spans(), span -> span.column().equals(AdoptionSql.KEY_COUNT))
+                        .getFirst()
+                        .least());
         boolean hasItsCount = run.profile().use().claims().stream()
                 .allMatch(own -> !own.index().equals(target.index()) || own.count() == count);
         return new Trial(

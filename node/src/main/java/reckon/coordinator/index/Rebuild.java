@@ -100,7 +100,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 .map(latest ->
                         ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
                                         + " adopted or forgotten. Build again those that were forgotten after it ran, oldest first,"
- + " and forget those that it ran without.")
+                                        + " and forget those that it ran without.")
                                 .formatted(run.key(), latest));
     }
 
@@ -143,7 +143,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             }
             List<Column> columns = comparable(run, table, pipeline);
             if (!columns.isEmpty()) {
-                preamble.append(AdoptionSql.comparison(run.key(), table, columns, compared.size()));
+                preamble.append(
+                        AdoptionSql.comparison(run.key(), table, columnsOf(table, pipeline), columns, compared.size()));
                 compared.add(table);
                 comparesKeys |= table.equalsIgnoreCase(indexed)
                         && Lists.map(columns, column -> column.name().toLowerCase(Locale.ROOT))
@@ -158,11 +159,11 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         var keys = new AdoptionSql.Keys(run.key(), preamble.toString(), AdoptionSql.select(target.names(), indexed));
         KeyTrials trials = new KeyTrials(builder, request, run, target);
         ClaimBuilder.Scene scene = trials.sceneOf(
-                        keys,
-                        past,
-                        pipeline,
-                        view -> new ClaimBuilder.Scene(
-                                name -> seenBy(run, name, pipeline, past), view::shownBy, compared, onOtherCount));
+                keys,
+                past,
+                pipeline,
+                view -> new ClaimBuilder.Scene(
+                        name -> seenBy(run, name, pipeline, past), view::shownBy, compared, onOtherCount));
         if (!comparesKeys && Clock.isMentioned(Fragment.of(request.sql())) && !past.knowsItsClock()) {
             trials.requireSameWithinItsMillisecond(keys, micros -> asItRan(run, micros), scene);
         }
@@ -182,7 +183,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 .map(UniqueIndex::columns)
                 .findFirst()
                 .orElse(indexes.columnsOf(name));
-        // The claims of a run that is gone may stand in for its table. A run without the index billed regardless of them.
+        // The claims of a run that is gone may stand in for its table. A run without the index billed regardless of
+        // them.
         IndexUse use = run.profile().use();
         boolean isShown = use.claimed().contains(name)
                 || (use.declared().contains(name) && !past.gone().isEmpty());
@@ -191,7 +193,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
 
     /** The columns that the pipeline and the run both give the table, without numbers and random values. */
     private List<Column> comparable(Run run, String table, Pipeline pipeline) {
-        SortedMap<String, List<String>> drawn = new KeyOrigins(pipeline.steps()).drawnOutputs();
+        SortedMap<String, List<String>> drawn = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        drawn.putAll(new KeyOrigins(pipeline.steps()).drawnOutputs());
         List<Column> old;
         try {
             old = builder.columnsOf(builder.ofTables(run, "FROM " + Sql.identifier(table)), request);
@@ -201,14 +204,10 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         }
         List<String> unmatched = new ArrayList<>(Lists.map(old, Column::name));
         List<Column> common = new ArrayList<>();
-        for (Pipeline.Step step : Lists.filter(
-                pipeline.steps(),
-                each -> each.role() == Pipeline.Role.OUTPUT && each.name().equalsIgnoreCase(table))) {
-            for (Column column : step.body().columns()) {
-                if (unmatched.removeIf(column.name()::equalsIgnoreCase)
-                        && !drawn.getOrDefault(step.name(), List.of()).contains(column.name())) {
-                    common.add(column);
-                }
+        for (Column column : columnsOf(table, pipeline)) {
+            if (unmatched.removeIf(column.name()::equalsIgnoreCase)
+                    && !drawn.getOrDefault(table, List.of()).contains(column.name())) {
+                common.add(column);
             }
         }
         if (!unmatched.isEmpty()) {
@@ -217,6 +216,14 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                             .formatted(table, String.join(", ", unmatched), run.key()));
         }
         return common;
+    }
+
+    private static List<Column> columnsOf(String table, Pipeline pipeline) {
+        return pipeline.steps().stream()
+                .filter(step ->
+                        step.role() == Pipeline.Role.OUTPUT && step.name().equalsIgnoreCase(table))
+                .flatMap(step -> step.body().columns().stream())
+                .toList();
     }
 
     private List<String> tablesOf(Run run) {

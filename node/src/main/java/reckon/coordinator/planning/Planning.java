@@ -89,7 +89,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     request.variables(),
                     now,
                     request.timeZone(),
-                    new Histories(claims::history, request.waivers(), published.buildsClaims()));
+                    new Histories(claims::history, request.waivers(), published.buildsClaims(), published.isRepeat()));
             Pipeline pipeline =
                     laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
             laps.note(catalog.account());

@@ -111,6 +111,10 @@ public final class PublishedView implements EarlierRuns {
         return Optional.ofNullable(rebuilt);
     }
 
+    boolean isRepeat() {
+        return runs.find(key).isPresent();
+    }
+
     boolean buildsClaims() {
         return buildsClaims;
     }
@@ -352,7 +356,7 @@ public final class PublishedView implements EarlierRuns {
                 .toList();
         checkStandIns(readers);
         // The repeat of a key reads nothing.
-        if (runs.find(key).isEmpty()) {
+        if (!isRepeat()) {
             readers.forEach(reader -> new StrayCorrections(runs).requireNoneUnder(reader, replaces));
         }
         for (String glob : globs) {

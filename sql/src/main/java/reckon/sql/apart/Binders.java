@@ -68,6 +68,7 @@ public final class Binders {
                 settings.timeZone(),
                 histories.waivers(),
                 histories.buildsClaims(),
+                histories.isRepeat(),
                 allowances.apply(sql));
     }
 

@@ -81,7 +81,10 @@ final class BindingMain {
     private Word bind(Word.Job job) {
         Map<String, IndexHistory> recalled = new HashMap<>();
         Histories histories = new Histories(
-                index -> recalled.computeIfAbsent(index, this::recall), job.waivers(), job.buildsClaims());
+                index -> recalled.computeIfAbsent(index, this::recall),
+                job.waivers(),
+                job.buildsClaims(),
+                job.isRepeat());
         BindSettings settings = new BindSettings(job.variables(), job.admitted(), job.timeZone(), histories);
         if (job.wanted() == Word.Wanted.SOURCES) {
             return new Word.Named(NamedSources.in(job.name(), job.sql(), settings, this::reach));

@@ -35,6 +35,7 @@ sealed interface Word {
             String timeZone,
             IndexHistory.Waivers waivers,
             boolean buildsClaims,
+            boolean isRepeat,
             Allowance allowance)
             implements Word {}
 

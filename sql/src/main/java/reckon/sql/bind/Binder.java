@@ -170,7 +170,7 @@ public final class Binder {
                     index -> index.kind() == Definition.Kind.INDEX
                             && neededBy(index.key(), definitions).stream()
                                     .anyMatch(needed -> Clock.isMentioned(needed.body())));
-            if (indexes.isEmpty()) {
+            if (indexes.isEmpty() || settings.histories().isRepeat()) {
                 return;
             }
             plain.withStrictDatabase(settings.timeZone(), session -> {

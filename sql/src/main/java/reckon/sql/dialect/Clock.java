@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Nodes;
+import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.Token;
@@ -99,6 +101,34 @@ public record Clock(Instant admitted) {
         return IntStream.range(0, query.size())
                 .anyMatch(index ->
                         query.callAt(index).equals("ago") && query.at(index - 1).is("."));
+    }
+
+    /** Gives each {@code age} of one argument the day that it counts from. */
+    public List<Fragment.Edit> ageEdits(Fragment query) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int index = 0; index < query.size(); index++) {
+            if (!query.callAt(index).equals("age") || namesColumns(query, index)) {
+                continue;
+            }
+            boolean hasReceiver =
+                    query.at(index - 1).is(".") && !query.at(index - 2).is("main");
+            if (query.items(index + 1).size() == (hasReceiver ? 0 : 1)) {
+                if (hasReceiver) {
+                    throw new Refusal(
+                            "x.age() cannot be computed for an earlier day; write age(x) in a copy of the SQL");
+                }
+                edits.add(new Fragment.Edit(index + 1, index + 1, "(" + SqlWriter.expression(as(Kind.DATE), 0) + ", "));
+            }
+        }
+        return edits;
+    }
+
+    /** As in {@code WITH name(a) AS (...)} and {@code FROM t AS name(a)}. */
+    private static boolean namesColumns(Fragment query, int name) {
+        int after = query.closing(name + 1) + 1;
+        return query.at(name - 1).is("as")
+                || (query.at(after).is("as")
+                        && Stream.of("(", "materialized", "not").anyMatch(query.at(after + 1)::is));
     }
 
     /** Stops the clock in SQL that runs as text. */

@@ -115,23 +115,28 @@ public final class AdoptionSql {
         };
     }
 
-    /** Compares a table with the one that the run published. */
-    public static String comparison(String run, String table, List<Column> columns, int position) {
+    /**
+     * Compares a table with the one that the run published.
+     *
+     * @param all its columns, since stopping the clock renames one that has no alias
+     */
+    public static String comparison(String run, String table, List<Column> all, List<Column> columns, int position) {
         String values = each(columns, i -> comparableText(columns.get(i)) + " AS " + ClaimedKeys.key(i));
         return """
                 CREATE TABLE %s AS SELECT true AS differs FROM (SELECT %s, 1 AS side FROM %s UNION ALL \
                 SELECT %2$s, -1 AS side FROM %s) GROUP BY %s HAVING sum(side) <> 0 LIMIT 1;
                 """.formatted(
-                        differenceOf(position),
-                        values,
-                        Sql.identifier(table),
-                        published(run, table),
-                        ClaimedKeys.keys(columns));
+                differenceOf(position),
+                values,
+                "%s AS rebuilt(%s)"
+                        .formatted(Sql.identifier(table), Sql.commas(all, column -> Sql.identifier(column.name()))),
+                published(run, table),
+                ClaimedKeys.keys(columns));
     }
 
     private static String restated(Definition statement, Clock clock) {
         Fragment body = statement.body();
-        List<Fragment.Edit> edits = new ArrayList<>(clock.edits(body));
+        List<Fragment.Edit> edits = new ArrayList<>(Lists.join(clock.edits(body), clock.ageEdits(body)));
         IntStream.range(0, body.size())
                 .filter(at -> body.callAt(at).equals("next_number"))
                 .forEach(at -> edits.add(new Fragment.Edit(at, at, OLD_NUMBER)));
