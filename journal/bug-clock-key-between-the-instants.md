@@ -18,3 +18,6 @@
 - **Still open.** The check sees no rows. `date_trunc(unit, now())` passes though a file may say `second`, since a unit for each contract is a sound use that 0.14.0 accepts.
   A key also passes if the clock only chooses its rows, as in `WHERE n = second(now())`. Refusing that would refuse a sample by `hash(id, now())`, whose ids are sound keys.
   `IndexUpkeepTest.aKeyOfTheInstantPassesIfTheInputGivesItsUnitOrTheClockChoosesItsRow` is expected to fail.
+- **Regressions**, found by a tester (a model) and mended before the release. A macro's default of `now()` is folded when the macro is created, so such macros are now created again for each plan.
+  A price times an age passed for a period with the sample price 2. A product with the input now only counts as a bound. Eight sound keys were refused, among them `lead(x, 1, now())`, a message of `error` and the length of a monthly series.
+- **Sound keys that stay refused**, though 0.14.0 took them: a window that is partitioned by a text with `now()`, and periods that only a join's condition or `coalesce(ended, now())` keeps below the clock. `aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue` has the first two.

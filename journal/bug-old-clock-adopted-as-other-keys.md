@@ -10,3 +10,4 @@
 - **Options that lost.** Refusing every filter or order that reads the clock would refuse `WHERE due < now()`. Computing all instants in one pipeline fails, since no macro can be defined twice.
 - **Limit.** Three instants are a sample. One row that is picked among n passes with a chance of 1 in n squared.
 - **A flaky test.** Its first version failed 3 of 11 repeats. It deleted the first record of a run that it found, which could be the adoption's own.
+  Since the mend it has passed ten repeats on two cores. So have the five tests of `RebuiltClaimsTest` on corrections and commits. Its other three, `UpgradedIndexesTest` and the older tests of `IndexUpkeepTest` had only two such repeats, which passed.

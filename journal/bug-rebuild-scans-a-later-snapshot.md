@@ -6,3 +6,4 @@
 - **Fix.** A rebuild scans the metadata files in the night's record. Without that record or the night's tables, the ledger's digest must prove the present version, or a copy of the SQL must name the snapshot.
 - **Test.** `LakeTest.Indexes.aNightIsRebuiltFromItsOwnSnapshot`
 - **Cost.** After such a restore, edited SQL must name its snapshot even if the table has not changed.
+- **Limit.** The night's metadata file is part of its input. If the table's upkeep has deleted it, the rebuild is refused as in 0.14.0, even if the snapshot lives on.

@@ -284,6 +284,10 @@ class IndexTest {
     @ValueSource(
             strings = {
                 "SELECT a || current_time AS k FROM billed",
+                "SELECT round(a * epoch(now() - to_timestamp(a)) / 86400, 2)::DECIMAL(12, 2) AS k FROM billed",
+                "SELECT round(a / epoch(now() - to_timestamp(a)), 6)::VARCHAR AS k FROM billed",
+                "SELECT list_last(generate_series(to_timestamp(a), now(), INTERVAL 1 SECOND)) AS k FROM billed",
+                "SELECT x.t AS k FROM (SELECT struct_insert({'id': a}, t := now()) AS x FROM billed)",
                 "SELECT a || try(second(now()) = 17) AS k FROM billed",
                 "SELECT row_number() OVER (ORDER BY hash(a || (second(now()) = 17))) AS k FROM billed",
                 "SELECT row_number() OVER (ORDER BY hash(a, now())) AS k FROM billed, range(day(now()))",
@@ -339,6 +343,15 @@ class IndexTest {
                 "SELECT a || floor(epoch(now() - to_timestamp(a)) / 86400) AS k FROM billed",
                 "SELECT a || try(coalesce(to_timestamp(a), now())::DATE) AS k FROM billed",
                 "SELECT a || row_number() OVER (ORDER BY now() - t) AS k FROM billed, range(today()::TIMESTAMPTZ, now(), INTERVAL 1 HOUR) r(t)",
+                "SELECT a || (a * epoch(now() - to_timestamp(a)) > 100) AS k FROM billed",
+                "SELECT a * date_diff('day', to_timestamp(a), now()) AS k FROM billed",
+                "SELECT strftime(lead(to_timestamp(a), 1, now()) OVER (ORDER BY a), '%Y-%m') AS k FROM billed",
+                "SELECT CASE WHEN to_timestamp(a) > now() THEN error(a || ' lies after ' || now()) ELSE a END AS k FROM billed",
+                "SELECT len(generate_series(to_timestamp(a), now(), INTERVAL 1 MONTH)) AS k FROM billed",
+                "SELECT list_last(generate_series(to_timestamp(a), now(), INTERVAL 1 MONTH)) AS k FROM billed",
+                "SELECT time_bucket(INTERVAL 1 DAY, now(), a::VARCHAR) AS k FROM billed",
+                "SELECT (date_diff('second', to_timestamp(a), now()) / 3600)::DECIMAL(7, 2) > 48 AS k FROM billed",
+                "SELECT x.id AS k FROM (SELECT struct_insert({'id': a}, t := now()) AS x FROM billed)",
                 "SELECT a || year(age(now(), to_timestamp(a))) AS k FROM billed",
                 "SELECT a || (now() - to_days(a))::DATE AS k FROM billed",
                 "SELECT a || (localtime > make_time(a, 0, 0)) AS k FROM billed",
@@ -360,6 +373,15 @@ class IndexTest {
         for (String zone : List.of("UTC", "Asia/Kathmandu")) {
             assertThat(bind(onQuery(query), zone).indexes()).hasSize(1);
         }
+    }
+
+    @Test
+    void theClockIsFollowedThroughTheDefaultOfAMacro() {
+        String macro = "CREATE MACRO line(id, as_of := now()) AS id || strftime(as_of, '%s');";
+        String night = onQuery("SELECT line(a) AS k FROM billed");
+        assertThatThrownBy(() -> bind(macro.formatted("%H%M%S") + night, "UTC"))
+                .hasMessageContaining("the instant of the run");
+        assertThat(bind(macro.formatted("%Y%m") + night, "UTC").indexes()).hasSize(1);
     }
 
     @Test

@@ -580,6 +580,8 @@ class IndexUpkeepTest {
     @ValueSource(
             strings = {
                 "FROM (SELECT to_timestamp(id) AS id, true AS kept FROM 'in.parquet' UNION ALL SELECT now(), false) WHERE kept",
+                "SELECT id || row_number() OVER (PARTITION BY id || now()) AS id FROM 'in.parquet'",
+                "SELECT t AS id FROM (SELECT least(to_timestamp(id), now()) AS t FROM 'in.parquet') JOIN (SELECT now() AS n) ON t < n",
                 "SELECT s.id FROM (SELECT unnest([{'id': id, 'tag': uuid()}]) AS s FROM 'in.parquet')"
             })
     void aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue(String query) {

@@ -2,7 +2,9 @@ package reckon.sql.bind;
 
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -66,6 +68,10 @@ final class StatementBinder {
     private final Mends mends;
     private final StatementSteps accepted;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
+
+    /** How to create each macro that may have a default, which DuckDB computes then, with the clock as it is then. */
+    private final Map<String, String> withDefaults = new LinkedHashMap<>();
+
     private BiConsumer<Definition, Supplier<JsonNode>> watcher = (_, _) -> {};
 
     StatementBinder(
@@ -175,7 +181,10 @@ final class StatementBinder {
         InstantKeys keys = new InstantKeys(context, session, plain);
         watcher = (statement, planner) -> {
             if (wanted.contains(statement.key())) {
-                keys.follow(statement, planner);
+                keys.follow(statement, () -> {
+                    withDefaults.values().forEach(session::execute);
+                    return planner.get();
+                });
             }
         };
         return keys;
@@ -196,6 +205,10 @@ final class StatementBinder {
     private void defineMacro(Definition macro) {
         String text = macro.body().text(sources(macro));
         casts.createMacro(macro, text);
+        withDefaults.remove(macro.key());
+        if (text.contains(":=") || text.contains("=>")) {
+            withDefaults.put(macro.key(), macro.createMacro(text));
+        }
         compared.define(macro, macro.createMacro(text));
     }
 

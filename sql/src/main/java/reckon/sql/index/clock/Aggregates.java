@@ -2,6 +2,7 @@ package reckon.sql.index.clock;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
@@ -32,9 +33,8 @@ record Aggregates(Expressions expressions, Pace pace) {
         if (call.path("orders").isEmpty() && !Nodes.type(call).equals("WINDOW_AGGREGATE")) {
             choosers.addAll(inherited);
         }
-        return MarkedPlans.isMoved(call)
-                ? Value.of(Form.UNSTEADY)
-                : pace.chosenBy(choosers, result(call, expressions.read(Nodes.list(call, "children"), input)));
+        Value result = result(call, expressions.read(Nodes.list(call, "children"), input));
+        return MarkedPlans.isMoved(call) ? Value.of(Form.UNSTEADY) : pace.chosenBy(choosers, result);
     }
 
     /** Of all expressions in that part of a plan. */
@@ -51,7 +51,7 @@ record Aggregates(Expressions expressions, Pace pace) {
     }
 
     private Value result(JsonNode call, List<Value> arguments) {
-        String function = Nodes.function(call);
+        String function = nameOf(call);
         if (PICKING.contains(function)) {
             return picked(call, arguments);
         }
@@ -62,9 +62,15 @@ record Aggregates(Expressions expressions, Pace pace) {
         };
     }
 
+    /** A plan has only a type for a window function that is no aggregate. */
+    private static String nameOf(JsonNode call) {
+        String function = Nodes.function(call);
+        return function.isEmpty() ? Nodes.type(call).replace("WINDOW_", "").toLowerCase(Locale.ROOT) : function;
+    }
+
     private Value picked(JsonNode call, List<Value> arguments) {
         List<Value> others = new ArrayList<>(arguments.subList(1, arguments.size()));
-        boolean hasDefault = Set.of("lag", "lead").contains(Nodes.function(call)) && others.size() == 2;
+        boolean hasDefault = Set.of("lag", "lead").contains(nameOf(call)) && others.size() == 2;
         Value one = Value.anyOf(List.of(arguments.getFirst(), hasDefault ? others.removeLast() : Value.of(Form.NULL)));
         boolean isList = !Types.declared(call).equals(Types.declared(Nodes.child(call, 0)));
         return pace.chosenBy(

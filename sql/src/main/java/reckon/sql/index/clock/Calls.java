@@ -1,5 +1,8 @@
 package reckon.sql.index.clock;
 
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -28,10 +31,14 @@ record Calls(Context context, Pace pace) {
     private static final Set<String> SELECTING = Set.of("coalesce", "least", "greatest");
 
     /** The input gives these an amount, a zone or a unit. */
-    private static final Set<String> SHIFTING =
-            Set.of(("+ - * / // add subtract age timezone date_diff datediff date_sub"
-                            + " datesub date_trunc datetrunc date_part datepart time_bucket strftime")
-                    .split(" "));
+    private static final Set<String> SHIFTING = Set.of(("+ - add subtract age timezone date_diff datediff date_sub"
+                    + " datesub date_trunc datetrunc date_part datepart time_bucket strftime")
+            .split(" "));
+
+    private static final Set<String> SCALING = Set.of("*", "/", "//", "multiply", "divide");
+
+    /** An ordinary age, which fits where real ones do. */
+    private static final Duration SAMPLE_AGE = Duration.ofDays(20);
 
     private static final int LONGEST_FORMULA = 20_000;
 
@@ -55,7 +62,8 @@ record Calls(Context context, Pace pace) {
         if (SELECTING.contains(nameOf(call)) && !row.stream().allMatch(Form::isKnown)) {
             return selected(call, row);
         }
-        if (row.stream().noneMatch(Form::isInput)) {
+        boolean compares = Nodes.type(call).startsWith("COMPARE_");
+        if (row.stream().noneMatch(form -> form.isInput() || (compares && form.kind() == Kind.SCALED))) {
             return Stream.of(formula(call, row));
         }
         if (Nodes.type(call).equals("OPERATOR_CAST") && row.getFirst().kind() == Kind.AT_MOST) {
@@ -67,8 +75,11 @@ record Calls(Context context, Pace pace) {
         if (!row.stream().allMatch(pace::isBound)) {
             return Stream.of(Form.UNSTEADY);
         }
-        if (Nodes.type(call).startsWith("COMPARE_")) {
+        if (compares) {
             return Stream.of(Form.INPUT);
+        }
+        if (SCALING.contains(nameOf(call))) {
+            return Stream.of(formula(call, row).atLeast(Kind.SCALED));
         }
         return Stream.of(SHIFTING.contains(nameOf(call)) ? formula(call, row) : Form.UNSTEADY);
     }
@@ -111,7 +122,7 @@ record Calls(Context context, Pace pace) {
         return row.stream().allMatch(pace::isSteady) ? Form.INPUT : Form.UNSTEADY;
     }
 
-    private static Expr operand(JsonNode call, Form form, Type type) {
+    private Expr operand(JsonNode call, Form form, Type type) {
         if (!form.isInput()) {
             return new Expr.Template(List.of("CAST(" + form.sql() + " AS " + type.sql() + ")"), List.of(), type);
         }
@@ -119,9 +130,9 @@ record Calls(Context context, Pace pace) {
                 type,
                 switch (type.kind()) {
                     case DATE, TIME, TIMESTAMP, TIMESTAMP_S, TIMESTAMP_MS, TIMESTAMP_NS, TIMESTAMPTZ ->
-                        "2001-02-03 00:00:00";
+                        LocalDate.ofInstant(context.clock().admitted().minus(SAMPLE_AGE), ZoneOffset.UTC) + " 00:00:00";
                     case INTERVAL -> "1 day";
-                    case VARCHAR -> nameOf(call).equals("timezone") ? "UTC" : "day";
+                    case VARCHAR -> Set.of("timezone", "time_bucket").contains(nameOf(call)) ? "UTC" : "day";
                     default -> "2";
                 });
     }

@@ -99,8 +99,19 @@ final class Expressions {
             case "list_concat", "list_cat", "array_concat", "array_cat" -> inParts(Value.anyOf(operands), unknown);
             case "list_slice", "array_slice" ->
                 inParts(pace.chosenBy(operands.subList(1, operands.size()), operands.getFirst()), unknown);
-            case "range", "generate_series" ->
-                byStep(step -> step == Value.ELEMENT ? series(operands) : unknown, unknown);
+            case "range", "generate_series" -> {
+                Value whole = new Value(_ -> (growsByPeriods(operands) ? Value.input() : unknown).whole());
+                yield byStep(step -> step == Value.ELEMENT ? series(operands) : whole, whole);
+            }
+            case "struct_insert" -> {
+                int own = Types.declared(Nodes.child(node, 0))
+                        .at("/type_info/child_types")
+                        .size();
+                yield byStep(
+                        field -> field < own ? operands.getFirst().part(field) : operands.get(field - own + 1),
+                        unknown);
+            }
+            case "error" -> Value.of(Form.NULL);
             case "struct_extract", "struct_extract_at", "list_extract", "list_element", "array_extract" ->
                 extracted(node, operands, unknown);
             default -> unknown;
@@ -112,6 +123,16 @@ final class Expressions {
         return arguments.size() < 2
                 ? Value.input()
                 : pace.chosenBy(arguments.subList(2, arguments.size()), pace.shifted(arguments.getFirst()));
+    }
+
+    /** Whether a series from a steady start gains an element at most once in five minutes. */
+    private boolean growsByPeriods(List<Value> arguments) {
+        return arguments.size() == 3
+                && arguments.getFirst().whole().stream().allMatch(pace::isSteady)
+                && arguments.get(1).whole().stream().allMatch(pace::isBound)
+                && arguments.getLast().whole().stream()
+                        .allMatch(step -> step.kind() == Kind.CONSTANT
+                                && pace.isAlwaysTrue(new Form(Kind.CONSTANT, step.sql() + " >= INTERVAL 5 MINUTE")));
     }
 
     static Value list(Value element, Value whole) {

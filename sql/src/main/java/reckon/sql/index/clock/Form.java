@@ -17,6 +17,8 @@ record Form(Kind kind, String sql) {
         EXACT,
         /** It changes as the formula does, in which a sample stands for the input. */
         SHIFTED,
+        /** It runs the way that the formula does, at a pace that the input decides. */
+        SCALED,
         /** Nothing shows that it stays the same. */
         UNSTEADY
     }
@@ -31,6 +33,10 @@ record Form(Kind kind, String sql) {
 
     boolean readsTheClock() {
         return !isInput() && kind != Kind.CONSTANT;
+    }
+
+    Form atLeast(Kind other) {
+        return kind.compareTo(other) < 0 ? as(other) : this;
     }
 
     Form as(Kind other) {

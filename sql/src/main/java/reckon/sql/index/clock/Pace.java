@@ -32,6 +32,9 @@ final class Pace {
 
     /** Whether it keeps each value for five minutes or more. */
     boolean isSteady(Form form) {
+        if (form.kind() == Form.Kind.SCALED) {
+            return false;
+        }
         return !form.readsTheClock() || holds(form, """
                         SELECT coalesce(min(gap), %d) >= %1$d FROM (SELECT t - lag(t) OVER (ORDER BY t) AS gap \
                         FROM day WHERE t > 0 AND v IS DISTINCT FROM before)""".formatted(SHORTEST_PERIOD_MILLIS));
@@ -83,7 +86,7 @@ final class Pace {
     Value shifted(Value value) {
         return new Value(path -> Lists.map(
                 value.at(path),
-                form -> isSteady(form) ? Form.INPUT : isBound(form) ? form.as(Form.Kind.SHIFTED) : Form.UNSTEADY));
+                form -> isSteady(form) ? Form.INPUT : isBound(form) ? form.atLeast(Form.Kind.SHIFTED) : Form.UNSTEADY));
     }
 
     private boolean holds(Form form, String question) {
