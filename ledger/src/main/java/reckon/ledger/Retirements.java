@@ -57,7 +57,7 @@ final class Retirements {
         return book.runs().reversed().stream()
                 .filter(reader -> reader.state() != Run.State.FAILED)
                 .filter(reader -> !reader.buildsClaims() && !reader.isTrial())
-                .flatMap(reader -> reader.profile().paths().stream()
+                .flatMap(reader -> reader.namedPaths().stream()
                         .filter(path -> published.shows(run, path, null))
                         .map(path -> "The pipeline of run '%s' reads %s".formatted(reader.key(), path)))
                 .findFirst()

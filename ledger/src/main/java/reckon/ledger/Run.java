@@ -1,5 +1,7 @@
 package reckon.ledger;
 
+import reckon.plan.PublishedPath;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
@@ -194,6 +196,12 @@ public record Run(
     /** Whether it waits, without a plan, for a table that an open run is the first to publish. */
     public boolean isUnplanned() {
         return state == State.QUEUED && !profile.recorded() && !profile.reads().isEmpty();
+    }
+
+    /** Those of its SQL. A run without a plan has one more, which stands for anything. */
+    List<PublishedPath> namedPaths() {
+        List<PublishedPath> paths = profile.paths();
+        return isUnplanned() ? paths.subList(0, paths.size() - 1) : paths;
     }
 
     Run in(State newState, Result newResult) {

@@ -162,11 +162,9 @@ final class Turns {
                         && book.published().wouldChange(run, first.profile().paths()));
     }
 
-    /** The last path of a run without a plan stands for anything, and the others are those of its SQL. */
     private boolean mayBringWhatItLacks(Run earlier, Run unplanned) {
-        List<PublishedPath> paths = unplanned.profile().paths();
         return earlier.isUnplanned()
-                || book.published().wouldChange(earlier, paths.subList(0, paths.size() - 1))
+                || book.published().wouldChange(earlier, unplanned.namedPaths())
                 || earlier.profile().use().declared().stream()
                         .anyMatch(index ->
                                 book.published().indexes().columnsOf(index).isEmpty());

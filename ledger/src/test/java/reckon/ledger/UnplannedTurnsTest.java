@@ -45,6 +45,17 @@ class UnplannedTurnsTest {
     }
 
     @Test
+    void itStandsInTheWayOfARetirementOnlyByThePathsOfItsSql() {
+        ledger.publish("fees", writes("fees"));
+        ledger.publish("tolls", writes("tolls"));
+        admit("rates", writes("rates"), false, NORMAL);
+        admitUnplanned("night", writes("bills", RATES, "tolls/tolls/*.parquet"), false, NORMAL);
+
+        assertThat(ledger.apply(new Command.Retire("fees", false))).isInstanceOf(Reply.Changed.class);
+        ledger.assertRefused(new Command.Retire("tolls", false), "'night' reads published/tolls/");
+    }
+
+    @Test
     void theLowerRunsThatItNeedsGoFirstInTheirOwnOrder() {
         admit("busy", writes("other"), true, NORMAL);
         admit("older", writes("old"), true, LOW);
