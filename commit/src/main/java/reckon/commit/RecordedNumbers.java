@@ -56,6 +56,10 @@ public record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered)
                         .drawn()
                         .forEach((name, drawn) -> shown.computeIfPresent(
                                 name, (_, end) -> drawn.created() ? null : Math.min(end, drawn.first() - 1))));
+        // A backup can bring a void run back as committed, after published ones have taken its numbers.
+        if (!shown.equals(series)) {
+            ofSettled(runs).ends.forEach((name, end) -> shown.merge(name, end, Math::max));
+        }
         shown.keySet().retainAll(ends.keySet());
         return shown;
     }
