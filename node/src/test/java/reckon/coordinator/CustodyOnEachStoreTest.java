@@ -182,6 +182,34 @@ class CustodyOnEachStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aDamagedEntryIsAskedAboutOnce(int number) throws Exception {
+        Shelf shelf = shelf(false);
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), shelf)) {
+            lost.bill("monday");
+            lost.bill("tuesday");
+        }
+        Records records = shelf.open().records();
+        List<String> entries = records.names("log-");
+        assertThat(entries).hasSize(5);
+        shelf.write(records.locationOf(entries.get(number - 1)), "{");
+
+        try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
+            assertThatThrownBy(() -> rebuilt.recover(false)).hasMessageContaining(entries.get(number - 1));
+            rebuilt.recover(true);
+        }
+        try (Keeper later = Keeper.founding(root.resolve("later"), shelf)) {
+            later.recover(false);
+            assertThat(later.bill("wednesday")).isEqualTo(5);
+        }
+        shelf.write(records.locationOf(entries.get(1)), "{");
+        assertThat(new Logbook(shelf.open()).read(null).damage())
+                .singleElement()
+                .asString()
+                .contains(entries.get(1));
+    }
+
     @Test
     void aVoidRunDoesNotTakeItsNumbersBackWhenABackupLacksItsEntry() throws Exception {
         Shelf shelf = shelf(false);
@@ -201,6 +229,7 @@ class CustodyOnEachStoreTest {
 
         try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
             rebuilt.recover(true);
+            assertThat(rebuilt.publisher.shownSeries()).isEqualTo(Map.of("INV", 4L));
             rebuilt.custody.makeVoid(stuck);
 
             assertThat(rebuilt.bill("thursday")).isEqualTo(5);

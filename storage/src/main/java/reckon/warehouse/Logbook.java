@@ -75,7 +75,7 @@ public final class Logbook {
      * @param entries oldest first, after those of any other warehouse that was copied into the same place
      * @param last the latest that can be read
      * @param length the number of the latest, whether it can be read or not
-     * @param damage what is wrong with each that cannot
+     * @param damage what is wrong with each that cannot, unless a recovery has gone on without it
      */
     public record Reading(List<Entry> entries, @Nullable Entry last, long length, List<String> damage) {
         /** The last number that any of the entries knows of each series. */
@@ -107,6 +107,15 @@ public final class Logbook {
                             last.mark().entry())
                     .filter(number -> !explained.contains(number))
                     .boxed()
+                    .toList();
+        }
+
+        /** Those that a takeover after this reading of the whole logbook gives up: the holes, and a damaged end. */
+        List<Long> lacking() {
+            long readable = last == null ? 0 : last.mark().entry();
+            return Stream.concat(
+                            holesSince(null).stream(),
+                            LongStream.rangeClosed(readable + 1, length).boxed())
                     .toList();
         }
 
@@ -183,6 +192,9 @@ public final class Logbook {
                 .flatMap(Optional::stream)
                 .toList();
         damage.keySet().retainAll(own.values());
+        entries.stream()
+                .filter(entry -> entry.mark().warehouseId().equals(id))
+                .forEach(entry -> entry.holes().forEach(givenUp -> damage.remove(nameOf(id, givenUp))));
         Entry last =
                 entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
         return new Reading(entries, last, length, List.copyOf(damage.values()));
@@ -298,7 +310,7 @@ public final class Logbook {
                                 merged(before.series(), series),
                                 null,
                                 List.of(),
-                                before.holesSince(null)),
+                                before.lacking()),
                         List.of());
     }
 
