@@ -1,8 +1,9 @@
 package reckon.coordinator.admission;
 
+import reckon.sql.Types;
+import reckon.plan.Type;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.coordinator.Majority;
@@ -21,8 +22,6 @@ import reckon.plan.StagePlan;
  * @param error with which binding has failed
  */
 record AwaitedColumns(Majority majority, PublishedView view, String error) {
-    private static final Pattern WORD = Pattern.compile("\\w+", Pattern.UNICODE_CHARACTER_CLASS);
-
     boolean mayComeFrom(List<Run> open) {
         return open.stream().anyMatch(this::mayComeFrom);
     }
@@ -55,18 +54,21 @@ record AwaitedColumns(Majority majority, PublishedView view, String error) {
                 .map(plan -> AdmittedPlan.decode(plan).stages().tables());
     }
 
-    /** Its own, or those that its type has gained, as a struct does with a field. */
+    /** Its own, or those of the fields that it has gained. */
     private static Stream<String> newNamesIn(Column column, List<Source.Field> known) {
         return known.stream()
                 .filter(field -> field.name().equalsIgnoreCase(column.name()))
                 .findFirst()
-                .map(field -> wordsOf(field.type().sql()))
-                .map(old -> wordsOf(column.type().sql()).stream().filter(word -> !old.contains(word)))
+                .map(field -> fieldsOf(column.type())
+                        .filter(name -> fieldsOf(field.type()).noneMatch(name::equalsIgnoreCase)))
                 .orElseGet(() -> Stream.of(column.name()));
     }
 
-    private static List<String> wordsOf(String text) {
-        return WORD.matcher(text).results().map(MatchResult::group).toList();
+    /** At any depth. */
+    private static Stream<String> fieldsOf(Type type) {
+        return Stream.concat(
+                type.kind() == Type.Kind.STRUCT && !Types.isTuple(type) ? Types.fieldNames(type).stream() : Stream.empty(),
+                type.children().stream().flatMap(AwaitedColumns::fieldsOf));
     }
 
     private boolean isNamed(String name) {
