@@ -17,4 +17,4 @@
   Asking for every part would mend the first, at a request for each part each night.
 - **Tried and undone.** Scans of S3 hashed each file whole, as those of a folder do. A sum over one column and one day of a month of 627 MiB then fetched 639 MiB instead of 13, each night and in proportion
   to the history. That breaks the promise to fetch only the needed columns, and is worse than the bug, whose old result has the right rows. Refusing the repeat instead would refuse every equal upload to an encrypted bucket.
-- **Test.** `BucketInputTest.aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput`, with real uploads. `KnownInputIssuesTest` has the rest.
+- **Test.** `BucketInputTest.aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput`, with real uploads. `UnseenChangesTest` has the rest.

@@ -33,7 +33,7 @@ For the index to win, every run with a failing check would have to be computed o
 
 ## A reader without a plan holds up all later runs
 
-Its SQL cannot be bound, so nothing tells what else it reads or writes. Letting runs pass it would change which nights it sees. It matters only while
+Its SQL cannot be bound. Its paths are known, but nothing tells its tables, series and indexes, [by which the ledger judges later runs](bug-reader-refused-behind-an-open-run.md). Letting runs pass it would change which nights it sees. It matters only while
 [the run before it is stuck](passing-a-stuck-run.md). `LedgerLimitsTest` shows it.
 
 ## On S3 the files of a lost ledger's open run stay

@@ -1,14 +1,14 @@
 package reckon.ledger;
 
-import reckon.plan.PublishedPath;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import reckon.plan.Priority;
+import reckon.plan.PublishedPath;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;

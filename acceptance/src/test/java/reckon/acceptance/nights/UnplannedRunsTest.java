@@ -172,7 +172,13 @@ class UnplannedRunsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT sum(fees) FROM %s", "SELECT sum(idd) FROM %s", "SELECT id, count(*) FROM %s", "SELECT sum(id::VARCHAR) FROM %s"})
+    @ValueSource(
+            strings = {
+                "SELECT sum(fees) FROM %s",
+                "SELECT sum(idd) FROM %s",
+                "SELECT id, count(*) FROM %s",
+                "SELECT sum(id::VARCHAR) FROM %s"
+            })
     void butAMistakeIsRefusedAtOnce(String report) {
         JsonNode reader = behindTheFirstNightWithFees(report, "failed");
 
@@ -182,7 +188,8 @@ class UnplannedRunsTest {
     private JsonNode behindTheFirstNightWithFees(String report, String state) {
         office.write("in.parquet", "SELECT 1::BIGINT AS id, {'toll': 1} AS parts, 1::BIGINT AS kg");
         office.publish("first", NIGHT);
-        office.write("in.parquet", "SELECT 3::BIGINT AS id, {'toll': 1, 'fuel': 5} AS parts, 1::INTEGER AS kg, 5 AS fee");
+        office.write(
+                "in.parquet", "SELECT 3::BIGINT AS id, {'toll': 1, 'fuel': 5} AS parts, 1::INTEGER AS kg, 5 AS fee");
         String nights = "read_parquet('published/$own-*/$own_billed/*.parquet', union_by_name = true)";
         CompletableFuture<JsonNode> reader;
         try {

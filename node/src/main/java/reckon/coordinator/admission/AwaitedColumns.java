@@ -1,7 +1,5 @@
 package reckon.coordinator.admission;
 
-import reckon.sql.Types;
-import reckon.plan.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -14,6 +12,8 @@ import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.StagePlan;
+import reckon.plan.Type;
+import reckon.sql.Types;
 
 /**
  * Tells a reader that lacks only what an open run is the first to publish from one with a mistake, which is refused at once.
@@ -67,7 +67,9 @@ record AwaitedColumns(Majority majority, PublishedView view, String error) {
     /** At any depth. */
     private static Stream<String> fieldsOf(Type type) {
         return Stream.concat(
-                type.kind() == Type.Kind.STRUCT && !Types.isTuple(type) ? Types.fieldNames(type).stream() : Stream.empty(),
+                type.kind() == Type.Kind.STRUCT && !Types.isTuple(type)
+                        ? Types.fieldNames(type).stream()
+                        : Stream.empty(),
                 type.children().stream().flatMap(AwaitedColumns::fieldsOf));
     }
 
