@@ -15,6 +15,7 @@ Each row is one run on four cores that other tests shared, with files of one row
 | Code | Files | The only worker | Result |
 |---|---|---|---|
 | 0.14.0 | 300,000 | 3 GB | Published after 165 s, of which the survey took 133 s |
+| 0.14.0 | 300,000, just above the bound | 870 MiB | It had not ended when it was broken off after seven minutes |
 | With small shares | 300,000, just below the bound | 890 MiB | Published after 73 s, of which the survey took 33 s |
 | With small shares, and no bound | 490,000 | 1 GB | The worker stops |
 | With small shares | 830,000, just below the fixed bound | 3 GB | Published after 487 s. The leader took 4 GB, and its pauses cost it its term. No node ended. |

@@ -93,7 +93,7 @@ public final class Admission {
         Instant now = Instant.now();
         try {
             Ticket own = new Ticket(ticket, Submission.of(key, request, now), submitter);
-            return attachUnplanned(own).orElseGet(() -> admitOrJoinRival(own));
+            return admitOrJoinRival(own);
         } catch (ReckonException e) {
             if (request.dryRun() || RecoveryNeeded.caused(e)) {
                 throw e;
@@ -126,12 +126,22 @@ public final class Admission {
                 .forEach(Ticket::cancel);
     }
 
-    /** An equal submission may have taken its place in the queue, without a plan, while this one was bound. */
+    /** An equal submission may have taken its place in the queue while this one was bound, and only one of them with a plan. */
     private Run admitOrJoinRival(Ticket ticket) {
+        String key = ticket.submission.key();
+        boolean wasFree = unfailedRunIdOf(key).isEmpty();
+        Optional<Run> unplanned = attachUnplanned(ticket);
         try {
-            return admit(ticket);
+            return unplanned.orElseGet(() -> admit(ticket));
         } catch (RunStandsException e) {
-            return attachUnplanned(ticket).or(() -> attachUnbound(ticket, e)).orElseThrow(() -> e);
+            return wasFree && unfailedRunIdOf(key).isPresent()
+                    ? admitOrJoinRival(ticket)
+                    : attachUnplanned(ticket).or(() -> attachUnbound(ticket, e)).orElseThrow(() -> e);
+        } catch (ReckonException e) {
+            if (e.kind() == ReckonException.Kind.USAGE && wasFree && unfailedRunIdOf(key).isPresent()) {
+                return admitOrJoinRival(ticket);
+            }
+            throw e;
         }
     }
 
