@@ -271,14 +271,14 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 .filter(ticket -> ticket.submission.key().equals(key))
                 .toList();
         List<Announcement> announced = majority.read(view -> view.announced(key));
-        if (waiting.stream().anyMatch(ticket -> !ticket.submitter.equals(caller.name()))
-                || majority.read(view -> isAnothers(key, caller.name(), view))) {
-            caller.require(TokenRole.OPERATOR, "To cancel another's run");
-        }
         waiting.stream()
                 .filter(ticket -> !ticket.submission.request().dryRun()
                         && !majority.read(view -> view.knowsSubmission(ticket.id)))
                 .forEach(ticket -> announce(ticket.announcement()));
+        if (waiting.stream().anyMatch(ticket -> !ticket.submitter.equals(caller.name()))
+                || majority.read(view -> isAnothers(key, caller.name(), view))) {
+            caller.require(TokenRole.OPERATOR, "To cancel another's run");
+        }
         Reply reply = majority.apply(new Command.Cancel(
                 key,
                 waiting.stream().map(ticket -> ticket.id).toList(),

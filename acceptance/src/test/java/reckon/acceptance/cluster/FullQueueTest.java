@@ -3,6 +3,7 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.Http.ok;
 
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.faults.Wait;
 import reckon.local.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 class FullQueueTest {
     private static final String ENDLESS = "CREATE TABLE old AS SELECT next_number('INV', 1) AS no, s"
             + " FROM (SELECT bit_xor(hash(range)) AS s FROM range(10000000000000))";
+    private static final String OTHER_ENDLESS = ENDLESS.replace("INV", "OTHER").replace(" old ", " other ");
     private static final String NIGHT = "CREATE TABLE bills AS SELECT next_number('INV', 1) AS no";
     private static final String REPORT = "CREATE TABLE report AS SELECT 1 AS i";
 
@@ -78,7 +81,7 @@ class FullQueueTest {
     }
 
     /** One may have given up or may still wait, which nobody can tell. The queue is full before and after. */
-    private static void checkSubmittersOfOneKey(RunningCluster cluster, Http operator) {
+    private static void checkSubmittersOfOneKey(RunningCluster cluster, Http operator) throws IOException {
         Http first = submitter(cluster, "first");
         Http second = submitter(cluster, "second");
         String input = cluster.input().toString();
@@ -87,12 +90,24 @@ class FullQueueTest {
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
         assertThat(second.post(cancel, Map.of()).statusCode()).isEqualTo(403);
 
+        // Its admission waits a few seconds for the writer of a new file.
+        Files.writeString(cluster.input().resolve("new.csv"), "id\n1\n");
+        var planned =
+                Map.of("key", "shared", "sql", OTHER_ENDLESS + "; CREATE TABLE t AS FROM 'new.csv'", "input", input);
+        var admission =
+                CompletableFuture.runAsync(() -> second.post("/v1/runs?ticket=c", planned), Thread::startVirtualThread);
+        Wait.until(
+                "it has come",
+                () -> admission.isDone()
+                        || second.get("/v1/runs/shared/admission").statusCode() == 200);
+        assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
+        admission.join();
+
         assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
         assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
         assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
 
-        var runs = Map.of(
-                "key", "shared", "sql", ENDLESS.replace("INV", "OTHER").replace(" old ", " other "), "input", input);
+        var runs = Map.of("key", "shared", "sql", OTHER_ENDLESS, "input", input);
         String id = ok(second.post("/v1/runs?ticket=b", runs)).path("run_id").asString();
         assertThat(first.post(cancel, Map.of()).statusCode()).isEqualTo(403);
         for (int time = 0; time < 2; time++) {

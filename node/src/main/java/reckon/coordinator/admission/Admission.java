@@ -138,7 +138,9 @@ public final class Admission {
                     ? admitOrJoinRival(ticket)
                     : attachUnplanned(ticket).or(() -> attachUnbound(ticket, e)).orElseThrow(() -> e);
         } catch (ReckonException e) {
-            if (e.kind() == ReckonException.Kind.USAGE && wasFree && unfailedRunIdOf(key).isPresent()) {
+            if (e.kind() == ReckonException.Kind.USAGE
+                    && wasFree
+                    && unfailedRunIdOf(key).isPresent()) {
                 return admitOrJoinRival(ticket);
             }
             throw e;
