@@ -51,3 +51,37 @@ The remaining leads were tried on real processes of 0.14.0, with only the fix of
 | `dismissDrained` ignores pending runs, and an heir ignores zones | Both were fixed earlier, with tests in the simulator (`DrainTest`, `ZonesTest`). Neither was tried on real processes. |
 
 On a3156e58, all 18 scripts of known bugs held at their first try.
+
+### After the last fixes
+
+These ran on the code of 2ee59e0a, without 1387dbdd, on four cores that other tests shared.
+
+| Check | Result |
+|---|---|
+| The 15 scripts of Iceberg | All held, the deletes of a whole partition among them. Eleven had first failed to start Spark under Java 25. |
+| The 18 scripts of known bugs | All held at their first try. |
+| The 51 scripts of earlier bugs | 46 held as they are. Of the two that need 17 cores, one could not set its scene at its first try. The other five held as ports. |
+| 256 runs of six kinds on three workers of 400 MiB, twice | At most 167 and 214 were open at once. Under 7 and 14 faults all were right. |
+| The same with a queue that is kept full | 655 runs were right, under 30 faults. About 256 were open during the last 23. |
+
+Five scripts, and not three, hold a run behind one of another series. Their ports draw from the night's series, and two of them now also assert that the night waits.
+One port was run again after its cluster did not start, while the machine was out of memory.
+
+The 30 faults were ten kills and nine pauses of workers, one kill and five pauses of the leader, and three kills and two pauses of followers. In all three loads the rows were
+those of DuckDB 1.5.1, three series had neither gap nor repeat, and no node died by itself or ran out of heap. The leads on running and on Iceberg were not tried again.
+
+| Limit that is new in 0.15.0 | Below it | Above it |
+|---|---|---|
+| 50,000 operators as bound | Nine cubes | Sixteen |
+| 100,000 operators in the plan | 235 branches | 1,000 |
+| 4,000,000 terms | 390 branches | 800 |
+| Five minutes of planning | Only with a limit of 1 s | The same, with a walk that never ends |
+| Two thirds of the leader's heap | Only small pipelines, on a heap of 400 MiB | One that swells in planning, and three that do as they arrive |
+| The limits of binding in `reckon reference` | Only ordinary pipelines | A list of 100 million numbers |
+| 270 million characters in a scan's paths | In a test, and 266 million on real processes | Only just above, in a test |
+| The workers' room for a scan's files | 99.6% of it, on real processes | 1.4 times as much, in a test of the rule |
+
+The tests have a heap of 4 GiB unless the table says otherwise. `LargePlansTest` and `PlanningBudgetTest` also have a limit of time.
+
+**A lead that stays.** Three cubes of ten columns with 100 sums each were admitted, and the only worker, of 1 GB, then ran out of heap. Its process stayed, the run waited for workers until its deadline,
+and the next run was published. The worker probably could not hold the decoded plan, whose size nothing compares with its memory. This was seen once, on b74019e1. One cube of 60 sums was published on 400 MiB.
