@@ -17,6 +17,9 @@ The binder then tells a text from a number: `coalesce(discount, 0)` does not bin
 **A regression.** The first version kept text whenever the pipeline bound so. A tester (a model) showed that `qty::INT * 100` was enough, and that a union then made text of another file's numbers, whose maximum became `'9'`.
 Text now stays only if its plan has a text where the other had the constant, and if no union casts another branch for it. Of several columns, only those become text that must.
 
+**What stays.** The same tester found that `coalesce(paid, false)` gave 0. Binding again with BOOLEAN mends a constant default. It does not reach `coalesce(paid, amount = 0)`, whose plan is that of a cast to INTEGER which the pipeline wrote itself,
+nor a renamed column, which is not told from a test of it. `KnownInputIssuesTest.aColumnWithoutATypeLeavesTheFlagsBesideItAsTheyAre` is expected to fail.
+
 **Cost.** On such a night, one more binding for each such column beside a constant that may be a text. With variables any may be, and 100 such columns then take about 6 s.
 
 **Tests.** `FolderPruningTest.aColumnWithoutATypeIsTextOnlyWhereThePipelineTakesItForText` and `aColumnWithoutATypeCannotBeBothTextAndNumber`.

@@ -19,7 +19,8 @@ The refusal names the column and a line. `OrderedTexts` finds the same tests and
 | A longer list of words | It cannot tell `'T'` over `t`, which misses, from `'T'` over `T`, which is right. |
 | Refuse every join by such a column | Two files from one writer join rightly, as they did in 0.14.0. |
 
-A tester (a model) found three needless refusals, which are mended: a fallback to `strptime` in another statement than the cast, a bare `0` among padded amounts, and a row whose fields have different notations.
+A tester (a model) found two needless refusals, which are mended: a fallback to `strptime` in another statement than the cast, and a row whose fields have different notations.
+A third stays: `DISTINCT` over `1.50`, `0` and `NaN`. Passing over the bare `0` was tried and undone, since `<> '0.00'` then kept it.
 
 **Cost.** A status that is `F` all night is refused if it is compared with `'N'` alone, and so is a join of `7.0` beside `NaN` with a text whose notation is unknown. `VARCHAR` as the declared type settles both.
 

@@ -402,6 +402,31 @@ class KnownInputIssuesTest {
                 () -> assertThat(failure.apply("promo")).isNull());
     }
 
+    @Test
+    void aColumnWithoutATypeLeavesTheFlagsBesideItAsTheyAre() throws IOException {
+        Files.copy(resource("untyped-promo.parquet"), root.resolve("a.parquet"));
+        String sql = "CREATE TABLE t AS SELECT coalesce(promo, id > 3) FROM 'a.parquet'";
+        BindSettings settings = new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC");
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Pipeline bound = new FolderPruning(catalog, sql, "UTC", false)
+                    .bind((foresee, sources) -> Binder.bind("a.sql", sql, settings, foresee, sources), catalog::pin);
+            String type =
+                    bound.steps().getLast().body().columns().getFirst().type().sql();
+            ExpectedToFail.because(
+                    "only a constant shows that it is no INTEGER",
+                    () -> assertThat(type).isEqualTo("BOOLEAN"));
+        }
+    }
+
+    @Test
+    void amountsWithABareZeroAndANaNMayBeGrouped() throws IOException {
+        write("a.csv", "id,amount/1,1.50/2,NaN/3,0/");
+        ExpectedToFail.because(
+                "0 and 0.00 could both occur",
+                () -> assertThatCode(() -> checked("SELECT DISTINCT * FROM 'a.csv'"))
+                        .doesNotThrowAnyException());
+    }
+
     /** The first source of a query, as admission leaves it. */
     private Source checked(String query) {
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {

@@ -80,6 +80,7 @@ class NotationsTest {
             tariff  ~ 'a.csv' JOIN 'plain.csv' USING (tariff) LIMIT 100 PERCENT
             day     ~ 'a.csv' WHERE TRY_CAST(day AS DATE) IS NULL LIMIT 100 PERCENT
             paid    ~ 'flag-*.csv' WHERE paid IN ('t', 'true')
+            amount  ~ 'amounts.csv' WHERE amount <> '0.00'
             paid    ~ 'a.csv' WHERE paid = 'true'
             paid    ~ 'a.csv' WHERE paid = 'yes'
             mixed   ~ 'a.csv' WHERE mixed = 't'
@@ -117,7 +118,6 @@ class NotationsTest {
             1 3   ~ 'a.csv' JOIN 'alike.csv' USING (tariff) LIMIT 100 PERCENT
             1     ~ 'a.csv' WHERE year(coalesce(TRY_CAST(day AS DATE), strptime(day, '%m/%d/%y'))) = 2026 LIMIT 100 PERCENT
             1 3   ~ 'flag-*.csv' WHERE paid IN ('t', 'True')
-            1 2 3 ~ (SELECT DISTINCT * FROM 'amounts.csv')
             1     ~ (SELECT *, TRY_CAST(day AS DATE) AS iso FROM 'a.csv') WHERE year(coalesce(iso, strptime(day, '%m/%d/%y'))) = 2026
             2     ~ (SELECT count(DISTINCT (express, paid)) AS id FROM 'a.csv')
             2 3   ~ 'a.csv' WHERE paid = 'No'

@@ -244,6 +244,9 @@ class FolderPruningTest {
             false | SELECT max(code), max(coalesce(code, '0')) FROM (SELECT code FROM v UNION ALL SELECT id::INT FROM v)
             false | SELECT coalesce(code, '0') FROM v; CREATE TABLE u AS SELECT code FROM v UNION ALL SELECT id FROM v
             true  | SELECT coalesce(code, '100') FROM v
+            true  | SELECT coalesce(code, '1e3') FROM v
+            true  | SELECT coalesce(code, '0x10') FROM v
+            false | SELECT coalesce(promo, 0), coalesce(promo = 1, false) FROM v
             true  | SELECT coalesce(code, getvariable('day')) FROM v
             false | SELECT *, 'a' FROM v LIMIT 100 PERCENT
             false | SELECT coalesce(code, 0), lpad(id::VARCHAR, 5, '00') FROM v
@@ -262,6 +265,13 @@ class FolderPruningTest {
             assertThat(namesIn(source)).isEqualTo("quiet");
             assertThat(source.fields().get(1).type()).as(night).isEqualTo(isText ? Type.VARCHAR : Type.INTEGER);
         }
+    }
+
+    @Test
+    void aColumnWithoutATypeIsAFlagIfItsDefaultIs() throws IOException, SQLException {
+        deliverQuietNightBesideTextAndDouble();
+        Source source = pinned("SELECT coalesce(promo, false) FROM 'e/n/p=2/quiet.parquet'");
+        assertThat(source.fields().get(1).type()).isEqualTo(Type.BOOLEAN);
     }
 
     @Test

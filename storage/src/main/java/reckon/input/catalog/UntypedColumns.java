@@ -1,6 +1,7 @@
 package reckon.input.catalog;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class UntypedColumns {
     private final Map<Name, Type> textTypes = new ConcurrentHashMap<>();
 
     private final Set<Name> texts = ConcurrentHashMap.newKeySet();
+    private final Set<Name> flags = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Name misread;
 
     /** @param found by a column's key, its type as text. It replaces what was known of the source. */
@@ -47,7 +49,7 @@ public final class UntypedColumns {
         List<Source.Field> fields = Lists.map(source.fields(), field -> {
             Name name = new Name(source.spec(), Layout.keyOf(field.name()));
             Type type = texts.contains(name) ? textTypes.getOrDefault(name, field.type()) : field.type();
-            return new Source.Field(field.name(), type, field.bytes());
+            return new Source.Field(field.name(), flags.contains(name) ? Type.BOOLEAN : type, field.bytes());
         });
         return fields.equals(source.fields())
                 ? source
@@ -96,6 +98,11 @@ public final class UntypedColumns {
         for (UntypedUses.Group group : new UntypedUses(
                         first, Type.INTEGER, name -> textTypes.containsKey(name) && !texts.contains(name))
                 .withConstants()) {
+            Optional<Pipeline> asFlag = asFlags(group, sql, () -> bind.apply(Lists.map(first.sources(), this::typed)));
+            if (asFlag.isPresent()) {
+                bound = asFlag.get();
+                continue;
+            }
             // The default of lag(n, 1, 0) is also cast to text.
             Predicate<String> wasConverted = text -> group.constants().contains(UntypedUses.asInteger(text))
                     && (written.contains(text) || !text.matches("0|-?[1-9]\\d*"));
@@ -117,6 +124,22 @@ public final class UntypedColumns {
                                     code -> !Wording.words(sql).contains(UntypedUses.asInteger(code))))) {
                 misread = group.columns().iterator().next();
             }
+        }
+        return bound;
+    }
+
+    /** As in {@code coalesce(paid, false)}, whose constant has become 0. */
+    private Optional<Pipeline> asFlags(UntypedUses.Group group, String sql, Supplier<Optional<Pipeline>> bind) {
+        if (!Set.of("0", "1", "true", "false").containsAll(group.constants())
+                || Collections.disjoint(Wording.words(sql), Set.of("true", "false"))
+                || !group.columns().stream().map(textTypes::get).allMatch(Type.VARCHAR::equals)) {
+            return Optional.empty();
+        }
+        flags.addAll(group.columns());
+        Optional<Pipeline> bound = bind.get()
+                .filter(pipeline -> new UntypedUses(pipeline, Type.BOOLEAN, group.columns()::contains).hasDefault());
+        if (bound.isEmpty()) {
+            flags.removeAll(group.columns());
         }
         return bound;
     }

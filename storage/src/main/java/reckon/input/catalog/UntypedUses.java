@@ -1,6 +1,7 @@
 package reckon.input.catalog;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -41,6 +42,7 @@ final class UntypedUses {
     private final Map<Column, Name> origins = new HashMap<>();
     private final List<Group> groups = new ArrayList<>();
     private boolean convertsABranch;
+    private boolean hasDefault;
 
     /** @param type that the columns, or their fields, have in this pipeline */
     UntypedUses(Pipeline pipeline, Type type, Predicate<Name> isUntyped) {
@@ -65,6 +67,11 @@ final class UntypedUses {
         return Lists.filter(groups, group -> !group.constants.isEmpty());
     }
 
+    /** Whether a constant of their type stands in for one of them, under its own name. A test of it, which is BOOLEAN too, has another. */
+    boolean hasDefault() {
+        return hasDefault;
+    }
+
     /** Whether a union may cast another branch's values to their type. */
     boolean convertsABranch() {
         return convertsABranch;
@@ -72,8 +79,13 @@ final class UntypedUses {
 
     /** What is left of a text that is cast to INTEGER, if it can be. */
     static String asInteger(String text) {
-        return text.strip().matches("[-+]?\\d{1,38}(\\.0*)?")
-                ? new BigDecimal(text.strip()).toBigInteger().toString()
+        String bare = text.strip().replace("_", "");
+        if (bare.matches("0[xX]\\p{XDigit}{1,8}|0[bB][01]{1,32}")) {
+            return new BigInteger(bare.substring(2), bare.matches("0[xX].*") ? 16 : 2).toString();
+        }
+        return bare.matches("[-+]?\\d{1,38}(\\.\\d*)?([eE][-+]?\\d\\d?)?")
+                        && new BigDecimal(bare).stripTrailingZeros().scale() <= 0
+                ? new BigDecimal(bare).toBigInteger().toString()
                 : text;
     }
 
@@ -159,6 +171,19 @@ final class UntypedUses {
         }
         Set<String> constants = new LinkedHashSet<>();
         value.operands().stream().flatMap(this::constantIn).forEach(constants::add);
+        List<Expr> choices = switch (value) {
+            case Expr.Case choice -> Lists.join(choice.results(), List.of(choice.otherwise()));
+            case Expr.Call call when call.function().equals("coalesce") -> call.arguments();
+            default -> List.of();
+        };
+        hasDefault |= choices.stream()
+                        .anyMatch(each -> each instanceof Expr.Ref ref
+                                && origins.containsKey(ref.column())
+                                && ref.column()
+                                        .name()
+                                        .equalsIgnoreCase(
+                                                origins.get(ref.column()).key()))
+                && choices.stream().flatMap(this::constantIn).findAny().isPresent();
         if (value instanceof Expr.Template form) {
             // The body of a lambda is SQL.
             form.parts()

@@ -49,11 +49,11 @@ public record Notation(Kind kind, String example) {
         List<String> others =
                 texts.stream().filter(NO_NUMBER.asMatchPredicate().negate()).toList();
         if (others.size() < texts.size() && others.stream().allMatch(NUMBER.asMatchPredicate())) {
-            // 7.5 may have been padded to one decimal or to none, and many write a bare 0 among padded amounts.
+            // 7.5 may have been padded to one decimal or to none.
             return distinct(Stream.concat(
                     Stream.of(NAN),
                     others.stream()
-                            .filter(text -> !text.equals("0") && (text.endsWith("0") || !text.contains(".")))
+                            .filter(text -> text.endsWith("0") || !text.contains("."))
                             .map(text -> new Notation(Kind.NUMBER, padded(BigDecimal.ONE, text)))));
         }
         List<Optional<Notation>> dates = texts.stream()
