@@ -21,3 +21,4 @@
 - **Regressions**, found by a tester (a model) and mended before the release. A macro's default of `now()` is folded when the macro is created, so such macros are now created again for each plan.
   A price times an age passed for a period with the sample price 2. A product with the input now only counts as a bound. Eight sound keys were refused, among them `lead(x, 1, now())`, a message of `error` and the length of a monthly series.
 - **Sound keys that stay refused**, though 0.14.0 took them: a window that is partitioned by a text with `now()`, and periods that only a join's condition or `coalesce(ended, now())` keeps below the clock. `aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue` has the first two.
+- **A further tester** (a model) billed twice with the time beyond 30 days, which was constant for the sample's age, and with the last element of a series of seconds. A shifted formula is now judged for three ages, and an element also rests on its list's length. The ages are still a sample.

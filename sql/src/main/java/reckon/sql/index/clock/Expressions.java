@@ -164,7 +164,7 @@ final class Expressions {
         JsonNode type = Types.declared(Nodes.child(node, 0)).path("type_info");
         if (type.has("child_type")) {
             return pace.chosenBy(
-                    operands.subList(1, 2),
+                    List.of(operands.get(1), operands.getFirst().part(Value.LENGTH)),
                     operands.getFirst().part(Value.ELEMENT).orNull());
         }
         List<JsonNode> fields = Nodes.list(type, "child_types");

@@ -1,5 +1,6 @@
 package reckon.sql.index.clock;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ final class Pace {
 
     /** A time of day falls back at midnight, and where summer time ends. */
     private static final int MOST_TURNS = 2;
+
+    /** A time of the input can be much older or younger than its sample, and a formula may move only then. */
+    private static final List<Integer> DAYS_LATER = List.of(0, 4000, -4000);
 
     private final Session session;
     private final Instant admitted;
@@ -90,10 +94,16 @@ final class Pace {
     }
 
     private boolean holds(Form form, String question) {
+        return form.kind() == Form.Kind.SHIFTED
+                ? DAYS_LATER.stream().allMatch(days -> holds(form, question, admitted.plus(Duration.ofDays(days))))
+                : holds(form, question, admitted);
+    }
+
+    private boolean holds(Form form, String question, Instant start) {
         String query = """
                 WITH day AS (SELECT t, v, lag(v) OVER (ORDER BY t) AS before FROM (SELECT t, %s AS v FROM \
                 (SELECT range AS t, make_timestamptz(1000 * (%d + t)) AS %s FROM %s))) %s""".formatted(
-                        form.sql(), admitted.toEpochMilli(), CLOCK, form.readsTheClock() ? DAY : "range(1)", question);
+                        form.sql(), start.toEpochMilli(), CLOCK, form.readsTheClock() ? DAY : "range(1)", question);
         return form.kind() != Form.Kind.UNSTEADY && answers.computeIfAbsent(query, this::ask);
     }
 
