@@ -15,16 +15,16 @@
 | Whole clusters of 0.1.0, 0.2.0, 0.4.0, 0.8.0, 0.13.0 and 0.14.0, upgraded | The fixes | All 7 pass. |
 | The tests of the emptied staging, the late manifest, the commit that is told early, the object in parts, the inherited time and the two bits | The fixes or the mends | All pass. |
 | The new tests with processes or threads, ten times on two cores | The fixes or the mends | No failure. |
-| The other such tests that the ledger has gained since 0.14.0, on two cores | `b74019e1` four times, then the mends | No failure in five rounds. Ten were planned, and the time ran out. |
+| The other such tests that the ledger has gained since 0.14.0, on two cores | `b74019e1` four times, then the mends | No failure in seven rounds. Ten were planned, and the time ran out. |
 
 The five originals cannot set their scenes any more. Four ports are those that 0.13.0 needed, written again. The fifth needed a stuck commit to hold up an unrelated night. It now puts a stray file in that
 night's own place, and also demands the next night's numbers and a cluster that bills with one coordinator down. The ledger's owner wrote all five, and nobody else has checked them.
 
-Ledgers of every release have samples, and so has every format of the warehouse. Of the releases 0.3.0 and 0.5.0 to 0.7.0 there is no whole warehouse.
+Ledgers of every release have samples, and so has every format of the warehouse. Before 0.9.0, not every release has a warehouse of its own among them.
 
 One demand is not met. A cluster from `init` with new credentials still starts at 1 in a place that is quite empty, [which nothing tells from a first installation](bug-init-on-an-unmounted-warehouse.md).
 
-Each line of the README's known issues was compared with its row and its expected failure, and the reverse. All 61 match. One line had stood for two rows. Some rows name more examples than their tests run.
+Each line of the README's known issues was compared with its row and its expected failure, and the reverse. All 62 match. One line had stood for two rows. Some rows name more examples than their tests run.
 
 ## For 0.13.0
 
