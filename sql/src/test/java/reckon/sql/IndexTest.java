@@ -291,6 +291,7 @@ class IndexTest {
                 "SELECT greatest(now() - to_timestamp(a) - INTERVAL 30 DAY, INTERVAL 0 DAY)::VARCHAR AS k FROM billed",
                 "SELECT date_diff('second', to_timestamp(a), now()) // 2592000 * epoch_ms(now()) AS k FROM billed",
                 "SELECT generate_series(to_timestamp(a), now(), INTERVAL 1 SECOND)[-1] AS k FROM billed",
+                "SELECT (epoch_ms(now()) * a) % 2 = 0 AS k FROM billed",
                 "SELECT a || try(second(now()) = 17) AS k FROM billed",
                 "SELECT row_number() OVER (ORDER BY hash(a || (second(now()) = 17))) AS k FROM billed",
                 "SELECT row_number() OVER (ORDER BY hash(a, now())) AS k FROM billed, range(day(now()))",

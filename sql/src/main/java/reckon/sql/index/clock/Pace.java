@@ -46,6 +46,10 @@ final class Pace {
 
     /** Whether it is steady or runs one way, as the clock does. Then it passes another value only once. */
     boolean isBound(Form form) {
+        // A product that stands still may do so only for the sample factor.
+        if (form.kind() == Form.Kind.SCALED && !holds(form, "SELECT count(DISTINCT v) > 1 FROM day")) {
+            return false;
+        }
         return isSteady(form) || holds(form, """
                         SELECT least(count(*) FILTER (v < before), count(*) FILTER (v > before)) \
                         + count(*) FILTER (t > 0 AND (v IS NULL) <> (before IS NULL)) <= %d FROM day""".formatted(MOST_TURNS));
