@@ -22,6 +22,8 @@ The refusal names the column and a line. `OrderedTexts` finds the same tests and
 A tester (a model) found two needless refusals, which are mended: a fallback to `strptime` in another statement than the cast, and a row whose fields have different notations.
 A third stays: `DISTINCT` over `1.50`, `0` and `NaN`. Passing over the bare `0` was tried and undone, since `<> '0.00'` then kept it.
 
+**What stays.** A tester (a model) found that `.5e3` counts as a code, and that flags are missed in recursive statements. Only unchanged columns are followed through a statement that runs whole. No fix was tried for either, and `KnownInputIssuesTest.textThatDuckDbWouldTypeIsNeverMisreadInSilence` is expected to fail.
+
 **Cost.** A status that is `F` all night is refused if it is compared with `'N'` alone, and so is a join of `7.0` beside `NaN` with a text whose notation is unknown. `VARCHAR` as the declared type settles both.
 
 **Test.** `NotationsTest`, in both directions.

@@ -427,6 +427,19 @@ class KnownInputIssuesTest {
                         .doesNotThrowAnyException());
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
+            SELECT max(amount) FROM 'a.csv'
+            WITH RECURSIVE r AS (SELECT id, lower(paid) AS p FROM 'a.csv' UNION SELECT id, p FROM r) FROM r WHERE p = 'true'
+            """)
+    void textThatDuckDbWouldTypeIsNeverMisreadInSilence(String query) throws IOException {
+        write("a.csv", "id,paid,amount/1,t,9.5/2,f,10.25/3,t,.5e3/");
+        Throwable refusal = catchThrowable(() -> checked(query));
+        ExpectedToFail.because(
+                "neither .5e3 nor a formula in a whole statement is followed",
+                () -> assertThat(refusal).isNotNull());
+    }
+
     /** The first source of a query, as admission leaves it. */
     private Source checked(String query) {
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
