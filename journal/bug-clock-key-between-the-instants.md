@@ -22,3 +22,5 @@
   A price times an age passed for a period with the sample price 2. A product with the input now only counts as a bound. Eight sound keys were refused, among them `lead(x, 1, now())`, a message of `error` and the length of a monthly series.
 - **Sound keys that stay refused**, though 0.14.0 took them: a window that is partitioned by a text with `now()`, and periods that only a join's condition or `coalesce(ended, now())` keeps below the clock. `aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue` has the first two.
 - **A further tester** (a model) billed twice with the time beyond 30 days, which was constant for the sample's age, and with the last element of a series of seconds. A shifted formula is now judged for three ages, and an element also rests on its list's length. The ages are still a sample.
+- **Open after those mends**, found by the same tester. An age between two limits is constant at all three ages, so it is accepted and bills twice, as in 0.14.0. More ages would only move the gap.
+  Refusing every shifted clock inside `least` or `greatest` was not tried for lack of time. And `id || (t < now())` is refused beside a macro whose default is `now()`, which 0.14.0 accepts. `IndexUpkeepTest` has an expected failure for each.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Lists;
 
 /** Unique indexes over a lake's table, and what the catalog shows of them. */
@@ -84,6 +85,23 @@ abstract class IndexCases {
         rebuildDues(sql.replace("'db/dues'", "'db/dues', snapshot_from_id = " + first), "--unverified")
                 .expect(0);
         assertThat(claimedDues("dues-seen-2")).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void aNightIsNotRebuiltOnceItsMetadataFileIsRotatedAway() throws IOException {
+        spark("levies", """
+                CREATE TABLE @ TBLPROPERTIES ('write.metadata.delete-after-commit.enabled' = 'true',
+                'write.metadata.previous-versions-max' = '1') AS SELECT * FROM range(1, 4, 1, 1)""");
+        String sql =
+                "CREATE TABLE levies AS FROM iceberg_scan('db/levies'); CREATE UNIQUE INDEX billed_levies ON levies (id)";
+        LAKE.folder.run("levies-1", sql, LAKE.tables()).expect(0);
+        spark("levies", "INSERT INTO @ VALUES (4); INSERT INTO @ VALUES (5)");
+        LAKE.folder.call("index", "forget", "billed_levies", "--all").expect(0);
+
+        Path file = Files.writeString(LAKE.scratch.resolve("levies.sql"), sql);
+        Reckon.Result rebuilt = LAKE.folder.call("index", "adopt", file, "--run=levies-1", "--input", LAKE.tables());
+        LAKE.folder.call("index", "adopt", file, "--run=levies-1").expect(0);
+        ExpectedToFail.because("a rebuild opens the metadata file that the night read", () -> rebuilt.expect(0));
     }
 
     private static Reckon.Result rebuildDues(String sql, Object... options) throws IOException {

@@ -592,6 +592,40 @@ class IndexUpkeepTest {
     }
 
     @Test
+    void aKeyOfTheInstantPassesIfTwoLimitsHoldItAtTheAgesThatAreTried() {
+        office.write("dues.parquet", "SELECT now() - INTERVAL 45 DAY AS due");
+        String key = "least(greatest(now() - due - INTERVAL 30 DAY, INTERVAL 0 DAY), INTERVAL 60 DAY)::VARCHAR";
+        var run = office.submit(
+                "first", "CREATE TABLE $own_billed AS SELECT " + key + " AS id FROM 'dues.parquet';" + INDEX);
+        ExpectedToFail.because(
+                "the formula is constant at each age that is tried",
+                () -> assertThat(run.path("error").asString("")).contains("the instant of the run"));
+    }
+
+    @Test
+    void aSoundKeyIsRefusedBesideAMacroWhoseDefaultIsTheClock() {
+        String sql = """
+                CREATE MACRO stamp(as_of := now()) AS as_of;
+                CREATE TABLE $own_billed AS SELECT id || (to_timestamp(id) < now()) AS id, stamp() AS made FROM 'in.parquet';
+                """;
+        var run = office.submit("first", sql + INDEX);
+        ExpectedToFail.because(
+                "the key is taken for the instant",
+                () -> assertThat(run.path("error").asString("")).doesNotContain("the instant of the run"));
+    }
+
+    @Test
+    void aNightWithATableAliasNamedAgeIsRebuiltOnlyWithAs() throws IOException {
+        String sql = "CREATE TABLE $own_billed AS SELECT id, y FROM 'in.parquet', unnest([1]) age(y);" + INDEX;
+        office.publish("first", sql);
+        office.forgetAll();
+        office.adopt(sql.replace("age(y)", "AS age(y)"), "--run=$own-first").expect(0);
+        office.forgetAll();
+        Reckon.Result unchanged = office.adopt(sql, "--run=$own-first");
+        ExpectedToFail.because("the alias is taken for a call", () -> unchanged.expect(0));
+    }
+
+    @Test
     void theAdvisedCommandWorksAsPrinted() throws IOException {
         office.publish("first", IDS);
         String edited = IDS + INDEX + "CREATE TABLE $own_report AS SELECT 1 AS n";
