@@ -430,13 +430,15 @@ class KnownInputIssuesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
             SELECT max(amount) FROM 'a.csv'
+            SELECT max(hex) FROM 'a.csv'
+            SELECT max(capital) FROM 'a.csv'
             WITH RECURSIVE r AS (SELECT id, lower(paid) AS p FROM 'a.csv' UNION SELECT id, p FROM r) FROM r WHERE p = 'true'
             """)
     void textThatDuckDbWouldTypeIsNeverMisreadInSilence(String query) throws IOException {
-        write("a.csv", "id,paid,amount/1,t,9.5/2,f,10.25/3,t,.5e3/");
+        write("a.csv", "id,paid,amount,hex,capital/1,t,9.5,9,100/2,f,10.25,10,200/3,t,.5e3,0x10,1E3/");
         Throwable refusal = catchThrowable(() -> checked(query));
         ExpectedToFail.because(
-                "neither .5e3 nor a formula in a whole statement is followed",
+                "neither such a number nor a formula in a whole statement is followed",
                 () -> assertThat(refusal).isNotNull());
     }
 
