@@ -12,8 +12,9 @@ None of these ran on the release's last commit. Each names the code on which it 
 | 649502d1 | A load of up to 177 on 32 cores | Passed in 44 minutes. |
 | a3156e58 | A load of up to 200 | Passed in 41 minutes. |
 | e391d27b, stopped after 41 classes of `acceptance` | A load of up to 1,054, with all 125 GB of memory in use | Three tests failed. In `RealMachinesTest` no coordinator led, and the command exited with 3. In `SpillingWindowsTest` and `RevisedRunsTest` a cluster was not ready in time. |
+| 17d886e6, in six parts | A load of about 120 | Tests that use Spark failed, since we had given it a JDK 25. `ReleaseTest` lacked its archive, which a quick build leaves out. No other test had failed when this was written, with two parts still running. |
 
-We had caused that overload, by starting four runs of `bin/faults` beside everything else. The three tests fell into those minutes, and were not changed.
+We had caused the overload of e391d27b, by starting four runs of `bin/faults` beside everything else. The three tests fell into those minutes, and were not changed.
 
 ## Faults
 
@@ -45,6 +46,11 @@ A further tester compared 445 random operations, with 34 restores and 28 lost or
 | The first fixes | Three | 13 |
 | b74019e1 | Three | 18, of which three were new since 0.14.0 |
 | The second fixes | Three | 16, of which 12 were new since 0.14.0. Two of those billed twice, and two gave wrong rows. |
+| The mends of those 16 | One | Four, of which three billed twice. One of the three [is still open](bug-clock-key-between-the-instants.md). No new tester has attacked the mends of the other two. |
+
+The last three rows have 40 scripts. On ed886f83 and 1f2e312c, 32 held, six were broken, one could not tell and one was not run.
+Five of the broken ones are known issues, as is the one that was not run. The sixth demands that a lost night is rebuilt from unchanged SQL, and the refusal now names another way on.
+The unclear one expects a request for `--unverified` in its control, and holds without that demand.
 
 A rerun of a find, or a new test, shows that one case holds. Testers who read a fix and aimed at it found a regression in most groups of fixes, and every tester found something. So the list of known issues is not complete.
 
@@ -60,3 +66,13 @@ The table has the seconds of the first, second and third run. The differences ar
 | 1 | 4.41, 2.89, 2.88 | 4.50, 3.16, 2.87 |
 | 2 | 3.82, 2.66, 2.44 | 3.38, 2.43, 2.33 |
 | 3 | 4.26, 2.84, 3.07 | 3.57, 2.55, 2.43 |
+
+## The scripts of known bugs
+
+| Scripts | Code | Result |
+|---|---|---|
+| 26 on billing | b74019e1, and the mended rebuilds before their merge | Nineteen held unchanged, and so did nine ports, which cover the rest. One port expects a refusal where its original expected a night, since adoption is no longer automatic. |
+| 77 on input and rows | 9ff4a11b | All hold, three of them on a second try after the overload. |
+
+[The ledger](checks-of-the-ledger.md) and [running and Iceberg](checks-of-running.md) have entries of their own.
+An independent reader (a model) found 16 of 19 ports as strict as their originals. The others are that one, and two that allow more time.
