@@ -13,6 +13,7 @@ None of these ran on the release's last commit. Each names the code on which it 
 | a3156e58 | A load of up to 200 | Passed in 41 minutes. |
 | e391d27b, stopped after 41 classes of `acceptance` | A load of up to 1,054, with all 125 GB of memory in use | Three tests failed. In `RealMachinesTest` no coordinator led, and the command exited with 3. In `SpillingWindowsTest` and `RevisedRunsTest` a cluster was not ready in time. |
 | 17d886e6, in six parts | A load of about 120 | Tests that use Spark failed, since we had given it a JDK 25. `ReleaseTest` lacked its archive, which a quick build leaves out. No other test had failed when this was written, with two parts still running. |
+| 77f39bd6 | Idle | `WarehouseIdentityTest` failed, for [a race in the test](bug-test-signals-a-node-that-has-ended.md). No whole run followed its mend, which changes only that test. |
 
 We had caused the overload of e391d27b, by starting four runs of `bin/faults` beside everything else. The three tests fell into those minutes, and were not changed.
 

@@ -121,6 +121,14 @@ final class Node {
         return ending.onExit().join().exitValue();
     }
 
+    /** Waits until it has ended by itself, and returns the exit code. */
+    int awaitExit() {
+        Process ending = Objects.requireNonNull(process, id + " is not started");
+        Wait.until(id + " has ended", () -> !ending.isAlive());
+        process = null;
+        return ending.exitValue();
+    }
+
     void pause() {
         signal("STOP");
         Wait.until(id + " has stopped", () -> procEntries("task").allMatch(Node::isStopped));

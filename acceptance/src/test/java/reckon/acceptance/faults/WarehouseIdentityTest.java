@@ -204,15 +204,12 @@ class WarehouseIdentityTest {
                         .err())
                 .contains("may not be mounted");
         try (Outpost fresh = Outpost.on(folder.resolve("fresh"), warehouse)) {
-            Wait.until(
-                    "the coordinator has refused to start",
-                    () -> Uncheck.get(() -> Files.readString(folder.resolve("fresh/logs/c1.log")))
-                            .contains("may not be mounted"));
+            assertThat(fresh.coordinator.awaitExit()).isEqualTo(2);
+            assertThat(folder.resolve("fresh/logs/c1.log")).content().contains("may not be mounted");
             assertThat(mount).isEmptyDirectory();
 
             Files.delete(mount);
             Files.move(folder.resolve("unmounted"), mount);
-            var _ = fresh.coordinator.terminate();
             fresh.coordinator.start();
             fresh.client().post("/v1/coordinators/catch-up", Map.of());
             assertThat(fresh.bill("tuesday", "INV")).isEqualTo(3);
