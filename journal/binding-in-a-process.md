@@ -3,7 +3,7 @@
 ## The problem
 
 DuckDB looks at neither an interrupt nor a memory limit while it parses and binds. Two rounds of counters had covered aliases, macros, overloads, methods, built-in macros and `CASE x`.
-[Five more forms](bug-cube-fills-the-leader.md) still took gigabytes of the leader.
+[Five more forms](bugs/cube-fills-the-leader.md) still took gigabytes of the leader.
 
 | Way | Verdict |
 |---|---|
@@ -28,7 +28,7 @@ Measured with `reckon explain` on four busy cores, once each.
 | 30 nested `CASE x`, a constant of 4 GB | | Refused in 3 to 5 s |
 | 30 nested macros, 30 doubling aliases, 26 levels of `*, *` | | Refused in 16 to 26 s |
 
-So our first limit refused what had worked, and it became 1.5 GiB and 4 KiB a character. That [still did](bug-modest-statements-are-refused-for-memory.md), and it is now 3 GiB a statement.
+So our first limit refused what had worked, and it became 1.5 GiB and 4 KiB a character. That [still did](bugs/modest-statements-are-refused-for-memory.md), and it is now 3 GiB a statement.
 In 614 bindings of the SQL, planner and random tests, the child's pipeline was equal to the one bound in place.
 
 ## What it costs
@@ -38,7 +38,7 @@ In 614 bindings of the SQL, planner and random tests, the child's pipeline was e
 - Doubling macros and aliases were refused at once. That now takes up to 30 s of processor time.
 - `reckon reference` bound in its own process until 0.15.0, without the count of nested `CASE`.
 - On other systems than Linux only the time and the heap are limited.
-- Planning is still the leader's. It has had [limits of its own](bug-planning-without-a-limit.md) since 0.15.0.
+- Planning is still the leader's. It has had [limits of its own](bugs/planning-without-a-limit.md) since 0.15.0.
 
 ## Wrong guesses
 

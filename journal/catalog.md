@@ -15,7 +15,7 @@ name that the warehouse escapes, a night that was still running. An operator fou
 Size and rows alone came first, but two small nights can have files of equal size and rows. A checksum of the last 64 KiB came
 next, and missed damage in the middle. To check all bytes every night would read all history, where a scan reads one column. So
 a file has both checksums. A leader reads all of it once if its times have moved, and otherwise up to 32 MiB of unchecked files
-for each source and night. Decay that moves no time is left to [the checksums of pages](bug-damaged-published-file.md), where a file has them.
+for each source and night. Decay that moves no time is left to [the checksums of pages](bugs/damaged-published-file.md), where a file has them.
 
 With 300 earlier nights of one file each, a small night took 0.14 s from submit to published, against 0.09 s in 0.2.0
 (medians of 20, in a folder, on a shared machine at a load of 20 to 40 on 32 cores). The noise is as large as the

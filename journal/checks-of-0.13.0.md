@@ -9,11 +9,11 @@ Each names the code on which it ran.
 | f98eab22 | Idle | One test failed, for a series name over the new limit. |
 | aafa2260 (0.12.0) | Idle | Passed in 35 minutes. |
 | aafa2260 | CI | Passed in 35 minutes. |
-| aafa2260 | A load of 70 to 180 on 32 cores | One test failed, for [a real bug](bug-spilled-rows-fill-the-heap.md). |
+| aafa2260 | A load of 70 to 180 on 32 cores | One test failed, for [a real bug](bugs/spilled-rows-fill-the-heap.md). |
 | 6c43d036, `acceptance` alone, in three parts | A load of up to 310 | `HeavyRunsTest` got an unknown outcome for 100,000 series, when no coordinator led for 20 s. It now repeats the command, as the manual says. We did not find why the leadership was lost. `ReleaseTest` lacked its archive, which a quick build leaves out. |
 | 8bb2463e (0.13.0) | Idle | Passed in 42.5 minutes. |
 | 8bb2463e | CI | Passed in 43 minutes. |
-| 8bb2463e | A load of 70 to 220 | `CoordinatorFaultsTest` failed, for [a real bug](bug-repeat-of-a-blocked-run-is-refused.md). |
+| 8bb2463e | A load of 70 to 220 | `CoordinatorFaultsTest` failed, for [a real bug](bugs/repeat-of-a-blocked-run-is-refused.md). |
 
 ## The tests that had failed in CI
 
@@ -21,8 +21,8 @@ Each names the code on which it ran.
 |---|---|---|
 | `DamagedFolderTest.memberMendsItself` | 20 of 20 | 20 of 20, with the victim's appends 40 ms late |
 | `RefusedWritesTest.aRefusalThatPassesFailsNoRun` | 20 of 20 | 20 of 20, with each denial 700 ms late |
-| `LongHistoryTest.keysInManyRangesAreFoundAndClaimedOnce` | 20 of 20 | [No delay was the cause](bug-test-shares-a-table-name.md). |
-| `GridFaultsTest` | 20 of 20 | [The race has a reproduction of its own](bug-test-debugger-left-attached.md). |
+| `LongHistoryTest.keysInManyRangesAreFoundAndClaimedOnce` | 20 of 20 | [No delay was the cause](bugs/test-shares-a-table-name.md). |
+| `GridFaultsTest` | 20 of 20 | [The race has a reproduction of its own](bugs/test-debugger-left-attached.md). |
 
 `CommandsTest` no longer takes the copy of a slow task for a second try. `DeliveryTest` has a case that holds the run while its file grows. An independent reader (a model) found that narrower
 than the old one, whose writer appends every two seconds. So the old case stays too, and excuses a publication only if it has measured that its writer stalled.

@@ -6,7 +6,7 @@ None of these ran on the release's last commit. Each names the code on which it 
 
 | Code | Machine | Result |
 |---|---|---|
-| 55452362, in six parts | A load of up to 330 on 32 cores | `PlantedFaultsTest` and `RandomFaultsTest` hung while a run was planned again. Their logs fit the deadlock of the new [binding processes](binding-in-a-process.md), which 0504f22c mends; we have no stack of either. `CoordinatorFaultsTest` met [the bug of 0.13.0](bug-repeat-of-a-blocked-run-is-refused.md) again. |
+| 55452362, in six parts | A load of up to 330 on 32 cores | `PlantedFaultsTest` and `RandomFaultsTest` hung while a run was planned again. Their logs fit the deadlock of the new [binding processes](binding-in-a-process.md), which 0504f22c mends; we have no stack of either. `CoordinatorFaultsTest` met [the bug of 0.13.0](bugs/repeat-of-a-blocked-run-is-refused.md) again. |
 | 39afc4bb, in six parts | A load of up to 280 | `BindersTest` expected the limit on processor time, and the equal one on elapsed time came first. Its two cases with the real limits now accept each of them. |
 | e7e35021, stopped at its first failure | Idle | `RevisedRunsTest` kills a node just as the leader has found a better plan, and demanded a second round. The rows were right, in one round. By the code, a plan that is not yet in the ledger dies with its leader; the logs were not kept. That one case may now end in one round, and the other five still need two. |
 

@@ -7,13 +7,13 @@ None of these ran on the release's last commit. Each names the code on which it 
 | Code | Machine | Result |
 |---|---|---|
 | 9e2602ef (0.14.0) | CI | Passed in 37 minutes. |
-| 9e2602ef | Busy | `ReplicatedLedgerTest` failed, for [a race in the test](bug-test-walks-a-running-members-folder.md). |
+| 9e2602ef | Busy | `ReplicatedLedgerTest` failed, for [a race in the test](bugs/test-walks-a-running-members-folder.md). |
 | The first mend of that race | Busy | Failed the check of the format. |
 | 649502d1 | A load of up to 177 on 32 cores | Passed in 44 minutes. |
 | a3156e58 | A load of up to 200 | Passed in 41 minutes. |
 | e391d27b, stopped after 41 classes of `acceptance` | A load of up to 1,054, with all 125 GB of memory in use | Three tests failed. In `RealMachinesTest` no coordinator led, and the command exited with 3. In `SpillingWindowsTest` and `RevisedRunsTest` a cluster was not ready in time. |
 | 17d886e6, in six parts | A load of about 120 | Tests that use Spark failed, since we had given it a JDK 25. `ReleaseTest` lacked its archive, which a quick build leaves out. No other test had failed when this was written, with two parts still running. |
-| 77f39bd6 | Idle | `WarehouseIdentityTest` failed, for [a race in the test](bug-test-signals-a-node-that-has-ended.md). No whole run followed its mend, which changes only that test. |
+| 77f39bd6 | Idle | `WarehouseIdentityTest` failed, for [a race in the test](bugs/test-signals-a-node-that-has-ended.md). No whole run followed its mend, which changes only that test. |
 
 We had caused the overload of e391d27b, by starting four runs of `bin/faults` beside everything else. The three tests fell into those minutes, and were not changed.
 
@@ -47,7 +47,7 @@ A further tester compared 445 random operations, with 34 restores and 28 lost or
 | The first fixes | Three | 13 |
 | b74019e1 | Three | 18, of which three were new since 0.14.0 |
 | The second fixes | Three | 16, of which 12 were new since 0.14.0. Two of those billed twice, and two gave wrong rows. |
-| The mends of those 16 | One | Four, of which three billed twice. One of the three [is still open](bug-clock-key-between-the-instants.md). No new tester has attacked the mends of the other two. |
+| The mends of those 16 | One | Four, of which three billed twice. One of the three [is still open](bugs/clock-key-between-the-instants.md). No new tester has attacked the mends of the other two. |
 
 The last three rows have 40 scripts. On ed886f83 and 1f2e312c, 32 held, six were broken, one could not tell and one was not run.
 Five of the broken ones are known issues, as is the one that was not run. The sixth demands that a lost night is rebuilt from unchanged SQL, and the refusal now names another way on.

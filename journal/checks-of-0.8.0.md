@@ -1,6 +1,6 @@
 # The checks of 0.8.0
 
-Two fixes came after 4aa29902: [filters that exclude each other](bug-other-version-of-prices-passes-for-other-events.md), and [the pipe in a worker's scratch](bug-killed-worker-never-starts-again.md).
+Two fixes came after 4aa29902: [filters that exclude each other](bugs/other-version-of-prices-passes-for-other-events.md), and [the pipe in a worker's scratch](bugs/killed-worker-never-starts-again.md).
 No independent tester has seen those, and of the table's checks none ran on them.
 
 | Check | Commit | Result |

@@ -43,7 +43,7 @@ The remaining leads were tried on real processes of 0.14.0, with only the fix of
 
 | Lead | Result |
 |---|---|
-| `cancel` misses a submission that waits for room | It did, and [is fixed](bug-cancel-misses-a-submission-that-waits-for-room.md). |
+| `cancel` misses a submission that waits for room | It did, and [is fixed](bugs/cancel-misses-a-submission-that-waits-for-room.md). |
 | With a warehouse on S3, a wrong address of the input holds a submission | It does not. A wrong prefix, file or bucket, and a catalog that takes no connection, are each refused in about a second. Input and warehouse share the node's endpoint, so a submission cannot name another store. |
 | A ledger behind its warehouse answers 422 | Submitting, asking for a run or its output, cancelling, retiring and starting a series all get 503. |
 | A full warehouse is called full workers' disks | The error says that it is either, and names the warehouse's file that could not be written. |

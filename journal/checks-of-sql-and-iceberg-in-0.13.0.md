@@ -20,5 +20,5 @@ Of 200 random pipelines, 153 equalled the reference and 46 another plan. The ref
 | `levenshtein`, GLOB's `?`, `* SIMILAR TO` | A real run differs as the manual lists. 1.5.1 counts bytes, and matches a part of a name. |
 | A missing run makes its namespace answer 503 | It does, if the run was in no snapshot yet. The answer names the run and the cure, and `retire` ended it. Serving the others would omit a night. |
 | An input that is a link | `LocationsTest` has it. |
-| Retries of an oversized plan | [The scan is bounded now](bug-table-of-any-size-is-planned.md). |
+| Retries of an oversized plan | [The scan is bounded now](bugs/table-of-any-size-is-planned.md). |
 | A snapshot that expires in mid-scan | `OpenRunCases.filesThatGoBetweenItsTasksFailARunByName` deletes the files under a real run. |

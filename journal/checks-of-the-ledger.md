@@ -22,7 +22,7 @@ night's own place, and also demands the next night's numbers and a cluster that 
 
 Ledgers of every release have samples, and so has every format of the warehouse. Before 0.9.0, not every release has a warehouse of its own among them.
 
-One demand is not met. A cluster from `init` with new credentials still starts at 1 in a place that is quite empty, [which nothing tells from a first installation](bug-init-on-an-unmounted-warehouse.md).
+One demand is not met. A cluster from `init` with new credentials still starts at 1 in a place that is quite empty, [which nothing tells from a first installation](bugs/init-on-an-unmounted-warehouse.md).
 
 Each line of the README's known issues was compared with its row and its expected failure, and the reverse. All 62 match. One line had stood for two rows. Some rows name more examples than their tests run.
 

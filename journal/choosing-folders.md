@@ -6,7 +6,7 @@
 |---|---|
 | One example file types the keys, and all folders are read if that does not work out (0.12.0) | Testers found three ways in which the fallback silently changed tonight's rows. More examples were tried twice. |
 | Undeclared keys are always text | It has no circle, but breaks `day > DATE ...` and `depot + 1` in existing pipelines. |
-| The chosen folders type the keys, in a choice that confirms itself (0.13.0) | A code then becomes a number whenever its lettered or padded siblings are idle, and `depot = '007'` bills depot 7. It needed three exceptions and a refusal, and a tester still found [a wrong bill](bug-idle-depot-retypes-its-key.md). |
+| The chosen folders type the keys, in a choice that confirms itself (0.13.0) | A code then becomes a number whenever its lettered or padded siblings are idle, and `depot = '007'` bills depot 7. It needed three exceptions and a refusal, and a tester still found [a wrong bill](bugs/idle-depot-retypes-its-key.md). |
 | Refuse where the chosen folders and all folders give other types | It stops the night whenever one depot has a holiday. |
 | **The names of all folders type the keys, as in DuckDB and 0.9.0** | Chosen. It deleted all those exceptions. |
 

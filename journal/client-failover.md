@@ -30,4 +30,4 @@ late. So a waiting client adds nothing to the log.
 
 If the reply to an admission is lost, and the run fails or is cancelled before the client repeats the request, the repeat
 starts the key again, as any submission of a failed key does. Closing that needs a request id in the ledger,
-which [it now has](bug-cancelled-submission-is-published.md).
+which [it now has](bugs/cancelled-submission-is-published.md).

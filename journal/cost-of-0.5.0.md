@@ -9,4 +9,4 @@ The settlement job on 50 million events, on 32 cores of an otherwise idle AMD EP
 | `82e9538` | 3.35, 3.44, 3.62 | 2.31, 2.37, 2.62 | 2.23, 2.28, 2.60 |
 
 By medians, a first run takes 14% longer, and later ones 3 to 5%. Nothing was tuned, and the shares of the single fixes were not measured.
-Tasks that [spill in DuckDB](bug-damaged-spill-file.md) pay far more.
+Tasks that [spill in DuckDB](bugs/damaged-spill-file.md) pay far more.

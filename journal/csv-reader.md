@@ -65,7 +65,7 @@ We tried the rules on 4,000 clean files of 1 to 12 rows with small numbers, gaps
 The first version took three addends beside any other values, and refused 58: a count of parcels is often the sum of three others. Now 2 are refused.
 
 Spark doubles a backslash inside quotes, so `"c:\\dir, x"` was read with two. The bytes are well-formed either way, and a Windows share does start with two, so
-at first only Spark's file name made it an error. [Now the field does](bug-csv-with-two-meanings.md).
+at first only Spark's file name made it an error. [Now the field does](bugs/csv-with-two-meanings.md).
 
 ## Numbers that are text
 

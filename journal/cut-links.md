@@ -12,7 +12,7 @@ An unanswered push or pull is only a *suspicion*. The leader has both ends ping 
 undone. The graph belongs to the leader's term, and not to a run.
 
 Taking unanswered pushes as proof would be a second quicker. It was not built, since acknowledgements wait behind the receiver's disk, and a cluster that spills would exclude itself.
-Pings have their own connection for that reason. [A handshake for every pair](bug-slow-network-restarts-run.md) is avoided by the bound on each test, and by a pause of 2 s after a clean one.
+Pings have their own connection for that reason. [A handshake for every pair](bugs/slow-network-restarts-run.md) is avoided by the bound on each test, and by a pause of 2 s after a clean one.
 
 ## Gain
 
@@ -33,7 +33,7 @@ With 1,600 workers and one machine lost, the leader sent and received exactly as
 
 - **A worker that was behind with its own messages heard nobody,** and was excluded for a second on a calm night. Its clock now starts only when an echo has come back from the leader, behind the pings.
 - **Busy sources were excluded.** A source whose link is not known to be cut now takes three complaints before `LinkJudge` hears of it. One calm night in three on 132 machines still has a worker sit out.
-- **The rule that excluded a worker whose copy had won is gone.** It is what excluded 99 workers that waited for one home. [Its removal had failed before](bug-sound-workers-excluded.md), because nothing else found a deaf machine.
+- **The rule that excluded a worker whose copy had won is gone.** It is what excluded 99 workers that waited for one home. [Its removal had failed before](bugs/sound-workers-excluded.md), because nothing else found a deaf machine.
 - **An exclusion without an end would stop a run with one copy of its input.** So a run spares the worker that it needs, and covers the same cuts from their other ends.
 
 `LinkJudge` remains for links that are slow or pass only pings, and for a cut between two spared workers. It still judges one complaint at a time.

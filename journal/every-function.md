@@ -17,4 +17,4 @@ The first attempt seemed to abort at `factorial`. In fact 1.5.1 corrupts its hea
 second attempt compared 519 formulas too few, because one internal error ends the database and the script took each later failure for a missing
 function. It now opens a new database, and the test counts the formulas.
 
-[What was restored](bug-unlisted-differences-of-times.md) is in its own entry. So is [a later review](bug-listed-differences-change-amounts.md) of what was only listed.
+[What was restored](bugs/unlisted-differences-of-times.md) is in its own entry. So is [a later review](bugs/listed-differences-change-amounts.md) of what was only listed.

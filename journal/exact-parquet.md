@@ -49,7 +49,7 @@ Each file went through a real cluster in Berlin's zone, and its output was compa
 | 30 from Spark 4.1 in LEGACY mode: ten zones, three kinds of instant, 6,000 values each, against Spark's own reading | 27 | 3 | 0, after one fix |
 
 - The refusals of the first row are nested decimals over 38 digits, and BYTE_STREAM_SPLIT of fixed-length values where DuckDB
-  must read them: nested, in Brotli ([since mended](bug-decimals-in-brotli.md)), or of a type that we leave to it. The three of Spark are in Hadoop's LZ4.
+  must read them: nested, in Brotli ([since mended](bugs/decimals-in-brotli.md)), or of a type that we leave to it. The three of Spark are in Hadoop's LZ4.
 - The three wrong ones came from DuckDB 1.5.1. Twice it wrote a nanosecond time as text. Once the file had other bytes than
   its Arrow input, and pyarrow read it as we did.
 - The fix: Samoa had 4 July 1892 twice, and Spark takes the later one.

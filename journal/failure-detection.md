@@ -80,7 +80,7 @@ With no exception for shared machines, 128 sound workers on 32 cores sat out 28 
 cores it has, and only more slots than cores count as crowded. On 16 machines of four cores and four workers, a chain takes 9.7 s calm, and with a deaf machine 20.6 s against 54.0 s
 before. Such clusters also lose the [limit on copies](tails.md#copies-in-a-crowd), and their calm nights were no slower. None of this has run on real machines.
 
-Still wrong: where a machine has lost a sixth of its links, [sound workers sit out](bug-sound-workers-excluded.md) in a chain.
+Still wrong: where a machine has lost a sixth of its links, [sound workers sit out](bugs/sound-workers-excluded.md) in a chain.
 
 ## Overload
 

@@ -101,6 +101,6 @@ Sums over `range()` without large files still hold a group in one task. Medians 
 
 ## Windows
 
-A window's sum of DOUBLE differed in its last bits between plans, [until it was made exact](bug-window-sum-follows-the-plan.md). SQL fixes no order of addition, and DuckDB 1.5.1 has no
+A window's sum of DOUBLE differed in its last bits between plans, [until it was made exact](bugs/window-sum-follows-the-plan.md). SQL fixes no order of addition, and DuckDB 1.5.1 has no
 one answer to match: on one thread, dropping one of 50 partitions changed 24,162 of the other 588,000 running sums, by at
 most 7.4e-16 of their value.

@@ -26,7 +26,7 @@ The wrong guess was that a registered cast replaces any other. DuckDB keeps the 
 TIMESTAMPTZ and TIMETZ at the start. They drop a century, and a word after a TIMETZ's offset. JSON and VARIANT convert their texts without
 asking the registered casts at all. For a statement that mentions either, `HiddenCasts` binds a copy without zones, or with each conversion
 going by way of text, and refuses if a cast of ours then meets a partial text. This part still rests on editing SQL: if the copy does
-not bind, [each constant is bound alone](bug-constant-hidden-by-a-zone.md).
+not bind, [each constant is bound alone](bugs/constant-hidden-by-a-zone.md).
 
 Probing and reading also found faults on columns:
 
@@ -49,7 +49,7 @@ A macro repeats its arguments, so a guard's condition names a number once: `n - 
 to make a format, which is no constant inside the user's lambda. A typed overload also takes every `unnest` and casts it: one for DATE dropped a timestamp's time.
 It fails on an outer column in a lateral item too, so the guards have none. The price: `AT TIME ZONE` refuses a bare NULL and a TIMESTAMPTZ_NS, until they are cast.
 
-A text column that is compared with a number raises if the cast would round (`ComparedTexts`). How it tells such a cast from a written one is in [its own entry](bug-text-rounded-in-comparison.md).
+A text column that is compared with a number raises if the cast would round (`ComparedTexts`). How it tells such a cast from a written one is in [its own entry](bugs/text-rounded-in-comparison.md).
 
 ## Cost
 

@@ -12,7 +12,7 @@ The yardstick was the old test, `ShownNumbersTest`, with its 272 cases.
 | Option | Outcome |
 |---|---|
 | Demand the plain number always | Not built. `'INV-' \|\| lpad(n, 6, '0')` as the only column is the commonest case, and would break. |
-| The digits alone: a column computed from the number has them, with no digit after, and differs between numbers | Rejected on paper. `{'no': n, 'last': i + 1}.last`, `split_part((i + 1) \|\| '-' \|\| n, '-', 1)` and a list that lost invoice 2 but has an invoice of 2 parcels all pass it. An earlier version had [that very bug](bug-gap-hidden-by-digits.md). |
+| The digits alone: a column computed from the number has them, with no digit after, and differs between numbers | Rejected on paper. `{'no': n, 'last': i + 1}.last`, `split_part((i + 1) \|\| '-' \|\| n, '-', 1)` and a list that lost invoice 2 but has an invoice of 2 parcels all pass it. An earlier version had [that very bug](bugs/gap-hidden-by-digits.md). |
 | No function may lose an occurrence of the digits | Rejected on paper. `{'no': n, 'k': k}.no` would fail whenever `k` happens to equal `n`. |
 | **The digits, and a shadow:** compute each value again with `n + 1`, and demand that those digits go up by one | Chosen. At its first run every refusal of the old test still failed. |
 

@@ -132,4 +132,4 @@ TPC-H at scale 10 took 21.1 s in its second pass, against DuckDB's 12.7. Reading
 - Text crosses each edge packed, hashed for routing, for the digest and again for its group. A forward edge needs no packing.
 - `ORDER BY` with `LIMIT` could give the scan its current threshold. Full joins and `NOT IN` still run in DuckDB.
 
-The work went on with [reports](tuning-reports.md), and with [large groups and frames](bug-one-large-ordered-group.md).
+The work went on with [reports](tuning-reports.md), and with [large groups and frames](bugs/one-large-ordered-group.md).

@@ -61,7 +61,7 @@ With 8 workers and a kill every 0.5 s, [a run failed](prices-with-spare-copies.m
 Losses are judged by machine, since a task that ends its machine takes bystanders along. Without a deadline, a run gives up an hour after a task's 24th attempt, whatever the cause.
 
 On real processes, a cluster's only worker was killed 33 times in 150 s. The run's three tasks took 80 attempts, and it then published the right count. The pause, and the storm on 8 workers, were only simulated.
-Seeds 0 to 4,499 pass with late machines, of whose copies a third differ. Seed 781 first found [a standstill](bug-hoarding-hides-a-needed-task.md) that has nothing to do with copies.
+Seeds 0 to 4,499 pass with late machines, of whose copies a third differ. Seed 781 first found [a standstill](bugs/hoarding-hides-a-needed-task.md) that has nothing to do with copies.
 
 ## A second reading
 
@@ -74,7 +74,7 @@ Someone who had not written this code read it for wrong answers. All three findi
 | A voucher from a scan covers only what that attempt read. A late attempt that read more was accepted under its own stamp. We know of no plan that does so. | It fails, before a block leaves. | `ChangingFilesTest.aVoucherDoesNotCover...` |
 
 Requiring *every* pinned copy at the commit would be stricter, and one destroyed machine would then hold any run on unlisted CSV files for good. So one case stays: a writer that had the file closed at admission
-goes on, its machine is away at the commit, and another pinned copy is at rest. Like [other unseen writers](bug-stalled-writer.md), only a listed size stops it.
+goes on, its machine is away at the commit, and another pinned copy is at rest. Like [other unseen writers](bugs/stalled-writer.md), only a listed size stops it.
 
 **That reading missed a wrong answer,** which the outside check of the promises then found with a script. A queued run may be planned again at its turn. That plan surveyed the late machine too, and pinned its stale copies:
 the sum was 24,000,072 for 23,999,976. It was enough that one copy still had a time of the first plan. We had read the change, and not the older ways by which a copy gets pinned.

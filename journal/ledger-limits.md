@@ -13,7 +13,7 @@ and a published run whose files are lost a moment later leaves the same gap. `Lo
 
 ## A commit of 0.3.0 that 0.4.0 judges otherwise, and whose outcome nothing shows
 
-[Every other commit is decided](bug-unknown-commit-of-a-former-leader.md). Release 0.4.0 judged the entries of 0.3.0 anew, and its start leaves only a new term in the log, as a restart of 0.3.0 does. Take the stored log
+[Every other commit is decided](bugs/unknown-commit-of-a-former-leader.md). Release 0.4.0 judged the entries of 0.3.0 anew, and its start leaves only a new term in the log, as a restart of 0.3.0 does. Take the stored log
 of 0.3.0 up to the commit of `feb-01`. The build of 0.3.0 commits that night, and its client holds the numbers 13 to 15. The build of 0.4.0, given the same bytes, refuses it as a second
 bill. Freeing the numbers repeats them in the first case, and publishing the run breaks the word of the second. So the run fails and its numbers stay used, which is a gap. `UnknownVerdictTest`.
 
@@ -55,7 +55,7 @@ publication. A third folder beside the two needs a permission that installations
 ## Work that was lost with an earlier leader is not counted
 
 An attempt starts, and its leader and its worker die. All that is left is the same as if it had never started. Only a log entry before each attempt
-would tell the two apart, where a whole run now takes three. `AcrossLeadersTest`, which also has [the commit past a deadline](bug-commit-long-after-deadline.md).
+would tell the two apart, where a whole run now takes three. `AcrossLeadersTest`, which also has [the commit past a deadline](bugs/commit-long-after-deadline.md).
 
 ## An old ledger that cannot see its warehouse shows what it has
 
@@ -64,7 +64,7 @@ blind the operator in each outage of the store. `OldLedgerTest`.
 
 ## A recovery from a former leader's log publishes a cancelled run
 
-Only if the warehouse took no writes from the cancellation until the majority's disks were lost; [otherwise it has a record](bug-recovery-publishes-cancelled-run.md).
+Only if the warehouse took no writes from the cancellation until the majority's disks were lost; [otherwise it has a record](bugs/recovery-publishes-cancelled-run.md).
 The log that is left, and the warehouse, are then the same as if the commit had reached the majority and its client had been told so. Failing
 the run would break that word instead. A cancellation that waited for the warehouse would not work when it is most needed, and nor would a deadline. `FormerLeadersLogTest`.
 

@@ -34,10 +34,10 @@ fastparquet's LZ4 is read, with pyarrow's dates. Of the two listings that still 
 
 ## Checks
 
-These ran before the fixes for [padded keys](bug-padded-keys-judged-as-numbers.md) and [time zones](bug-copy-excused-in-utc.md).
+These ran before the fixes for [padded keys](bugs/padded-keys-judged-as-numbers.md) and [time zones](bugs/copy-excused-in-utc.md).
 
 | Check | Result |
 |---|---|
 | 400 generated clean nights of 3,172 CSV files, with three layouts of folders, four delimiters, gzip, idle depots and trailers. The generator knows the rows | 0.9.0 has all right. Now 399 are right, none is wrong, and one is refused for an undeclared `14.822`. |
-| 37 cases of files that 0.2.0 misread | 35 end as in 0.9.0, and one lacked its variable. Three equal files of one row are [refused](bug-idle-depots-taken-for-copies.md). |
+| 37 cases of files that 0.2.0 misread | 35 end as in 0.9.0, and one lacked its variable. Three equal files of one row are [refused](bugs/idle-depots-taken-for-copies.md). |
 | Testers' scripts on input and rows | 20 held. Five gave no verdict on an overloaded machine, and the rest were not reached. |

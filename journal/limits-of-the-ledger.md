@@ -6,7 +6,7 @@ Each of these has a row among the known issues and a test that is expected to fa
 
 Take a cluster that billed Monday, and one that billed Monday and Tuesday and was then restored to Monday. Every byte that Reckon can read is equal. The first must
 go on at 3 and the second at 5, so no program is right for both. A restore that has copied Monday whole and is still at work is the same state. If it copies
-in another order, the [hole in the logbook](bug-hole-in-the-logbook.md) mostly shows it.
+in another order, the [hole in the logbook](bugs/hole-in-the-logbook.md) mostly shows it.
 
 Only a witness outside can help, which is `--last-seen`. Having the client keep that number in the user's folder was weighed. A nightly job in a fresh
 container has no such folder, so the guard would be absent just where it seemed to be on. `LostWarehouseTest.noNumberRepeats...` shows the limit.
@@ -23,7 +23,7 @@ may leave a gap. Reckon takes the gap and names it. The same test shows it.
 
 ## A commit counts after its deadline
 
-[The proof](bug-commit-long-after-deadline.md) was checked again, now that a commit is told only after its entry in the logbook. A leader could fail a late commit that has no entry. But the
+[The proof](bugs/commit-long-after-deadline.md) was checked again, now that a commit is told only after its entry in the logbook. A leader could fail a late commit that has no entry. But the
 entry is then the last step, and its write can land late just as a proposal can. That would throw finished nights away and leave the limit. `AcrossLeadersTest` shows it.
 
 ## A failing check hides a doubled key
@@ -33,7 +33,7 @@ For the index to win, every run with a failing check would have to be computed o
 
 ## A reader without a plan holds up all later runs
 
-Its SQL cannot be bound. Its paths are known, but nothing tells its tables, series and indexes, [by which the ledger judges later runs](bug-reader-refused-behind-an-open-run.md). Letting runs pass it would change which nights it sees. It matters only while
+Its SQL cannot be bound. Its paths are known, but nothing tells its tables, series and indexes, [by which the ledger judges later runs](bugs/reader-refused-behind-an-open-run.md). Letting runs pass it would change which nights it sees. It matters only while
 [the run before it is stuck](passing-a-stuck-run.md). `LedgerLimitsTest` shows it.
 
 ## On S3 the files of a lost ledger's open run stay
@@ -48,7 +48,7 @@ a moment later. Those files are then the last copy of invoices that were sent, a
 - A run without numbers whose entry is in the logbook, and whose manifest and files are gone, may have been visible. So it is `missing` and keeps its claims, or its
   rows could be billed again. `retire --forget` and `index forget` give it up.
 - `index forget` needs room for its entry, since no outcome is told that the warehouse lacks. `retire` works on a full disk, and makes that room.
-- Namespaces live only in the warehouse, so `--accept-loss` gives up those that it lacks. [Such a restore is noticed](bug-namespace-vanishes-at-a-restore.md), and the command says so.
+- Namespaces live only in the warehouse, so `--accept-loss` gives up those that it lacks. [Such a restore is noticed](bugs/namespace-vanishes-at-a-restore.md), and the command says so.
 - A request for a run by its id is confirmed by a majority after the read, as every route of runs is (`LocalClusterGuardsTest`).
 - A survey revokes the tokens whose records it finds before it learns anything else (`RepeatedRequestsTest.aRevokedTokenStaysSo...`).
 

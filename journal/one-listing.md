@@ -1,7 +1,7 @@
 # One listing for a run
 
-**Problem.** Each source and each planning listed the input anew. So [two sources could see different files](bug-file-arriving-during-admission.md), and
-[a late file had a say in a queued run](bug-late-file-retypes-a-queued-run.md).
+**Problem.** Each source and each planning listed the input anew. So [two sources could see different files](bugs/file-arriving-during-admission.md), and
+[a late file had a say in a queued run](bugs/late-file-retypes-a-queued-run.md).
 
 | Option | Verdict |
 |---|---|

@@ -15,10 +15,10 @@ Leaders that each last under 90 s never note anything.
 
 A submission without a deadline is still refused within 25 s if its warehouse is a folder that is not mounted, or if a store that holds only its input takes no connection.
 A lost warehouse and a wrong address look the same, and the refusal tells the operator how to recover. Holding it would turn each such mistake into an hour's wait.
-With a warehouse on S3 [it is held](bug-outage-refuses-a-submission.md).
+With a warehouse on S3 [it is held](bugs/outage-refuses-a-submission.md).
 The hour of a submission that has not reached the ledger also starts again at each leader.
 
-Until [admission took vouchers](bug-run-waits-for-a-file-that-a-live-machine-has.md), a run waited for a lost machine if the only other copy of a large file is on a machine that missed its admission. Nothing records the bytes of the pinned copy, so
+Until [admission took vouchers](bugs/run-waits-for-a-file-that-a-live-machine-has.md), a run waited for a lost machine if the only other copy of a large file is on a machine that missed its admission. Nothing records the bytes of the pinned copy, so
 nothing can tell an equal copy from a stale or shorter one. These ways were weighed, and none was built then:
 
 | Way | Why not |

@@ -19,7 +19,7 @@ column only at the passing rows:
 - A dictionary of numbers is never decoded; its page is read at the codes. A dictionary of text is kept.
 - There is one path for dense and sparse selections, which keeps the JIT's work small.
 
-Nested columns and rare types go to DuckDB, by row group, as Brotli did [at first](bug-decimals-in-brotli.md). Tests compare types and stored values with DuckDB's on
+Nested columns and rare types go to DuckDB, by row group, as Brotli did [at first](bugs/decimals-in-brotli.md). Tests compare types and stored values with DuckDB's on
 files from DuckDB, pyarrow and Spark.
 
 ## Snappy

@@ -1,6 +1,6 @@
 # Which runs may pass a commit that cannot appear
 
-[A stuck run held up all later ones](bug-stuck-run-holds-up-all.md). Three ways out were weighed.
+[A stuck run held up all later ones](bugs/stuck-run-holds-up-all.md). Three ways out were weighed.
 
 | Option | Verdict |
 |---|---|
@@ -11,7 +11,7 @@
 ## Why it is right
 
 **Outcomes.** No rule of admission or commit changed. A committed run that had its files always appeared in the end, whether the one before it appeared or was made void.
-So passing changes when a run appears, and never whether, or with which rows. That proves only that nothing got worse: a tester found [one dependency that turns had always missed](bug-void-correction-leaves-its-night-unguarded.md).
+So passing changes when a run appears, and never whether, or with which rows. That proves only that nothing got worse: a tester found [one dependency that turns had always missed](bugs/void-correction-leaves-its-night-unguarded.md).
 
 **Numbers.** A commit is refused unless the run began where the committed series end, and a run begins where the visible ones end. So two open commits share no series.
 The ends in a receipt are the visible ones and its own, so nothing that a passing run writes counts the stuck run's numbers, and `void` still returns them.

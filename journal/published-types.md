@@ -71,7 +71,7 @@ implicit cast of a column, and inside a list or struct, where the engine fails a
 
 ## Numbers behind a formula
 
-The search for digits below has since been [replaced](bug-gap-hidden-by-digits.md).
+The search for digits below has since been [replaced](bugs/gap-hidden-by-digits.md).
 
 The gap check took any column computed from a number for that number. A list of allowed functions fails both ways:
 `lpad(n, 6, '0')` is the ordinary form, and cuts the millionth invoice to `100000`. So concatenation, casts and
@@ -85,7 +85,7 @@ A pipeline that publishes the plain number anywhere pays nothing.
 ## Left
 
 - DuckDB's writer gives `nan` and `-nan` one entry in its dictionary. The reference's digest found that, in 7 of 1,000 random pipelines, so
-  such tables are [written without dictionaries](bug-results-differ-from-duckdb.md#the-listed-differences).
+  such tables are [written without dictionaries](bugs/results-differ-from-duckdb.md#the-listed-differences).
 - The reference refuses a left join of fixed-size arrays. No setting keeps DuckDB off the faulty path.
 - `bitstring_agg` without bounds is refused. DuckDB takes them from file statistics, so no one result is right.
 - DuckDB sorts a MAP of intervals by months, days and time in turn, so that `25 hours` comes before `1 day`. Such a sort is refused.

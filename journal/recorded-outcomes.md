@@ -18,7 +18,7 @@ A commit without its entry needed some answer in `status`. A 503 would end `run`
 the loop of programs that follow the manual of 0.9.0. So it stays `running`, and `waiting_for` says why. A later leader that cannot read the logbook
 must not take `committed` back, so the first answer that tells it costs one log entry.
 
-A failure is still told at once. A run that fails because the warehouse takes no writes could otherwise never say so. That stayed a known issue until [0.13.0](bug-failure-told-before-its-record.md), as did [`init` on an unmounted warehouse](bug-init-on-an-unmounted-warehouse.md).
+A failure is still told at once. A run that fails because the warehouse takes no writes could otherwise never say so. That stayed a known issue until [0.13.0](bugs/failure-told-before-its-record.md), as did [`init` on an unmounted warehouse](bugs/init-on-an-unmounted-warehouse.md).
 
 ## Not changed
 

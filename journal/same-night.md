@@ -73,7 +73,7 @@ such a pipeline has said that it wants no row twice. Without numbers there is no
 ### Random weeks
 
 `WeeksTest` plays weeks whose truth it knows, and follows each refusal's advice. On the rule's first form, 2,196 submissions had six faults of
-[three causes](bug-holes-in-the-one-rule.md). After those were mended, 2,032 in 154 weeks had none; all but one of those seeds were new, and two weeks had nights of 5 million rows.
+[three causes](bugs/holes-in-the-one-rule.md). After those were mended, 2,032 in 154 weeks had none; all but one of those seeds were new, and two weeks had nights of 5 million rows.
 It plays no retirement, picked day or growing folder, and its two planted faults stand between it and the cluster.
 
 ### What it costs
@@ -120,7 +120,7 @@ An independent tester (a model) checked the pairs of 0.5.0; the last eleven rows
 A key of 0.2.0 that is repeated in another time zone returns what was published. That release stored no zone, but to run the SQL again and compare the tables would mostly tell; that was not built.
 
 Two more cases are open without such a proof. A variable in an equality, a function or a window after a dedup or a join may pass the same rows, and it would take a sample of the rows that
-reach the numbering to see that; [a bound that moves alone](bug-label-bills-twice.md#bounds) is decided from the plan.
+reach the numbering to see that; [a bound that moves alone](bugs/label-bills-twice.md#bounds) is decided from the plan.
 A correction that swaps one row of a large night for another keeps its count of rows, and its samples miss it.
 
 Nor can a sample of fixed size show that no single row of a night repeats. Only a pipeline's anti join can.
@@ -154,7 +154,7 @@ where they differ: 157 ms with nine of 902 files copied anew. The record was 51 
 and the ledger has its name. The leader asks its own copy of the ledger first, and writes none for a run that will be refused.
 
 Parquet sources of up to 256 MiB are hashed whole. Beyond that, unread columns would multiply the I/O, and to refuse a file whose times
-have moved would refuse every copy. No result depends on those bytes. [Since 0.6.0](bug-input-that-nothing-checked.md) they are hashed all the same.
+have moved would refuse every copy. No result depends on those bytes. [Since 0.6.0](bugs/input-that-nothing-checked.md) they are hashed all the same.
 
 The settlement on 40 million events, on two workers of two slots, in turn with a build that neither hashed nor sampled: 5.65
 against 5.45 CPU seconds of the workers, and 1.81 against 1.92 s from submit to visible (medians of 12 warm runs; the least CPU

@@ -28,7 +28,7 @@ A repeated key must return the old result for a copy, and refuse any change, eve
 
 | Option | Verdict |
 |---|---|
-| Hash only what is read, and the footer | No result would be wrong, but [a change would pass for the same input](bug-input-that-nothing-checked.md) |
+| Hash only what is read, and the footer | No result would be wrong, but [a change would pass for the same input](bugs/input-that-nothing-checked.md) |
 | Refuse a file whose stamp has moved | Refuses every copy |
 | Hash the rest after the commit | Leaves a time in which neither answer is known, and a cluster that is stopped after its run never gets there |
 | **Hash it once a run, along with the columns that are read** | Chosen. The promise is as it was |

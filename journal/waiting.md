@@ -26,7 +26,7 @@ A calm night takes about 33 s. In the first row 13 s of work follows the scan, a
 
 ## Tasks that hang
 
-Time alone cannot tell a hung task from a long one, which is why [further machines](bug-task-hangs-on-one-machine.md) waited 30 minutes and 15 hours.
+Time alone cannot tell a hung task from a long one, which is why [further machines](bugs/task-hangs-on-one-machine.md) waited 30 minutes and 15 hours.
 Processor time can: a task and its DuckDB run on one thread. A worker reports a task whose thread has used under 30 ms in 30 s. A task that hangs on two
 machines is now done on a third within 200 simulated seconds, and one that hangs everywhere ends its run after the hour.
 

@@ -61,7 +61,7 @@ public final class Databases {
     /**
      * DuckDB's temporary files have no checksum, but encrypted ones have a tag that is verified on every read. Its
      * built-in cipher is called unsafe because its keys can be guessed, and nothing here needs them secret. It costs
-     * about a minute for each gigabyte that is spilled and read again: see journal/bug-damaged-spill-file.md.
+     * about a minute for each gigabyte that is spilled and read again: see journal/bugs/damaged-spill-file.md.
      */
     private static final List<String> CHECKED_SPILLS =
             List.of("SET force_mbedtls_unsafe = true", "SET temp_file_encryption = true");
