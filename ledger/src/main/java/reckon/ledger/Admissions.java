@@ -113,13 +113,15 @@ final class Admissions {
         if (night == null || first == null) {
             boolean same = run.digest().equals(admit.digest())
                     || (night != null && run.digest().equals(night.formerDigest()));
-            return same ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
+            return same ? Optional.empty() : Optional.of(Refused.keyTaken(run.key(), admit.profile()));
         }
         if (!night.timeZone().equals(first.timeZone())) {
             return Optional.of(new Refused(
                     Reason.KEY_TAKEN,
                     "Key '%s' already has a run in another time zone, %s.".formatted(run.key(), first.timeZone())));
         }
-        return night.request().equals(first.request()) ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
+        return night.request().equals(first.request())
+                ? Optional.empty()
+                : Optional.of(Refused.keyTaken(run.key(), admit.profile()));
     }
 }

@@ -1,6 +1,7 @@
 package reckon.ledger;
 
 import java.util.List;
+import reckon.plan.RunProfile;
 
 /** The ledger's answer to a command. */
 public sealed interface Reply {
@@ -17,22 +18,29 @@ public sealed interface Reply {
 
     /** Nothing changed. The message is for the user. */
     record Refused(Reason reason, String message) implements Reply {
-        public static Refused keyTaken(String key) {
+        /** @param asked of the request */
+        public static Refused keyTaken(String key, RunProfile asked) {
             return new Refused(
                     Reason.KEY_TAKEN,
-                    "Key '%s' already has a run with other SQL, variables or input files.".formatted(key)
-                            + waysOn(key));
+                    "Key '%s' already has a run with other SQL, variables or input files. %s"
+                            .formatted(key, waysOn(key, asked)));
         }
 
-        public static Refused otherInput(String key, String path) {
+        /** @param difference names a file, and says what has become of it */
+        public static Refused otherInput(String key, String difference, RunProfile asked) {
             return new Refused(
                     Reason.KEY_TAKEN,
-                    "Key '%s' already has a run with other input: the content of %s has changed.".formatted(key, path)
-                            + waysOn(key));
+                    "Key '%s' already has a run with other input: %s. %s"
+                            .formatted(key, difference, waysOn(key, asked)));
         }
 
-        private static String waysOn(String key) {
-            return " To correct that run, give a new key and --replaces '" + key + "'.";
+        /** A replacement gives every row of the night a new number, so it comes last where there is another way. */
+        public static String waysOn(String key, RunProfile asked) {
+            return (asked.use().claimed().isEmpty()
+                            ? ""
+                            : "The pipeline reads `claimed`, so a new key alone bills only what is not billed yet. ")
+                    + "To correct that run, give a new key and --replaces '%s', which publishes all of it again."
+                            .formatted(key);
         }
 
         public static Refused isVoid(String key) {

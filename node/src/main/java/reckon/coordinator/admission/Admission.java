@@ -176,6 +176,8 @@ public final class Admission {
                         return prepareBesideCheck(ticket);
                     }));
             Command.Admit admit = prepared.admit();
+            Optional.ofNullable(prepared.repeats())
+                    .ifPresent(repeats -> repeats.refuseOtherFiles(ticket.submission, admit.profile()));
             scheduler.plans().expect(admit.plan());
             Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket)))

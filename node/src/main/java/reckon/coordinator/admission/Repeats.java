@@ -10,6 +10,7 @@ import reckon.coordinator.Services;
 import reckon.coordinator.planning.StrayCorrections;
 import reckon.iceberg.catalog.Definitions;
 import reckon.input.catalog.PinnedCopies;
+import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Replacements;
@@ -19,9 +20,12 @@ import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.PublishedPath;
+import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
 import reckon.s3.S3Address;
 
 /** Compares a submission's files with those of its key's run. Its methods block. */
@@ -74,6 +78,38 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 });
     }
 
+    /** The ledger would refuse it too, but it compares digests, and cannot name a file. */
+    void refuseOtherFiles(Submission submission, RunProfile asked) {
+        services.majority()
+                .read(view -> view.unfailedRun(submission.key()))
+                .filter(run -> run.retention() == Retention.KEPT && differsOnlyInItsDigest(run.profile(), asked))
+                .flatMap(run -> inputOf(run)
+                        .flatMap(first -> OtherFiles.between(first, billing.files()))
+                        .filter(_ -> SameRequest.repeatsItsRun(services, submission)))
+                .ifPresent(difference -> {
+                    throw Majority.asMistake(Refused.otherInput(submission.key(), difference, asked));
+                });
+    }
+
+    private static boolean differsOnlyInItsDigest(RunProfile first, RunProfile asked) {
+        return first.night() instanceof Night then
+                && asked.night() instanceof Night now
+                && then.timeZone().equals(now.timeZone())
+                && !then.request().equals(now.request())
+                && (asked.replaces() == null || asked.replaces().equals(first.replaces()));
+    }
+
+    private Optional<InputRecord> inputOf(Run run) {
+        return run.state().isCommitted()
+                ? EarlierInput.ifKept(versions.records(), run)
+                : services.majority()
+                        .read(view -> view.execution(run.id()))
+                        .map(Execution::plan)
+                        .filter(AdmittedPlan::isOfThisRelease)
+                        .map(bytes -> InputRecord.of(
+                                "", AdmittedPlan.decode(bytes).stages().sources(), List.of()));
+    }
+
     /**
      * The run that the submission's key already has, unless the input has changed since.
      *
@@ -88,7 +124,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 && open.filter(plan -> isInFolders(plan.request().root())
                                 && isInFolders(versions.input().root()))
                         .isPresent()) {
-            throw Majority.asMistake(Refused.keyTaken(run.key()));
+            throw Majority.asMistake(Refused.keyTaken(run.key(), run.profile()));
         }
         boolean untouched = alike
                 && open.filter(plan -> PinnedCopies.haveEqualStamps(
@@ -115,7 +151,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         versions.differenceFrom(run, billing.files()).ifPresent(file -> {
             throw Majority.asMistake(
                     file.isCertain()
-                            ? Refused.otherInput(run.key(), file.path())
+                            ? Refused.otherInput(run.key(), OtherFiles.changed(file.path()), run.profile())
                             : new Refused(
                                     Reason.KEY_TAKEN,
                                     ("Key '%1$s' already has a run, and %2$s cannot be compared with the object that it read. The parts that"
@@ -134,8 +170,8 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                             Reason.KEY_TAKEN,
                             ("Key '%1$s' already has a run, and %2$s was written after it. Its release kept no hash that"
                                             + " would show the content to be the same. `reckon output '%1$s'` gives its"
-                                            + " result. To correct that run, give a new key and --replaces '%1$s'.")
-                                    .formatted(run.key(), path)));
+                                            + " result. %3$s")
+                                    .formatted(run.key(), path, Refused.waysOn(run.key(), billing.profile("")))));
                 });
     }
 

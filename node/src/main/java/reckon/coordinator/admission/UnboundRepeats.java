@@ -35,7 +35,7 @@ final class UnboundRepeats {
         if (!night.timeZone().equals(request.timeZone())
                 || (request.replaces() != null
                         && !request.replaces().equals(run.profile().replaces()))) {
-            throw Majority.asMistake(Reply.Refused.keyTaken(run.key()));
+            throw Majority.asMistake(Reply.Refused.keyTaken(run.key(), run.profile()));
         }
         // Only binding tells which files its paths match now.
         if (!night.input().isEmpty()) {

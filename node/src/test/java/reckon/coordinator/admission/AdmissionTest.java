@@ -268,6 +268,35 @@ class AdmissionTest {
     }
 
     @Test
+    void repeatAfterALateFileNamesItAndAdvisesANewKeyThatBillsOnlyThatFile() throws Exception {
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.setLastModifiedTime(Files.writeString(input.resolve("north.csv"), "id\n1\n"), FileTime.fromMillis(0));
+        String unclaimed =
+                numbering("read_csv('input/*.csv', types = {id: 'BIGINT'}) ANTI JOIN claimed('orders') USING (id)")
+                        + "; CREATE UNIQUE INDEX orders ON lines (id)";
+        CoordinatorConfig config = initialized();
+        try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
+                var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            api.answer("runs", run("monday", unclaimed, null));
+            api.answer("runs/monday?wait=25", null);
+            Files.setLastModifiedTime(Files.writeString(input.resolve("south.csv"), "id\n2\n"), FileTime.fromMillis(0));
+
+            assertThat(api.error(run("monday", unclaimed, null)))
+                    .containsSubsequence("input/south.csv is new.", "a new key alone", "--replaces 'monday'")
+                    .doesNotContain("north.csv");
+            api.answer("runs", run("monday-late", unclaimed, null));
+            assertThat(api.answer("runs/monday-late?wait=25", null).at("/series/INV"))
+                    .hasToString("{\"first\":2,\"last\":2,\"new\":false}");
+
+            Files.delete(input.resolve("north.csv"));
+            assertThat(api.error(run("monday", unclaimed, null)))
+                    .contains("input/south.csv is new, input/north.csv is gone.");
+        }
+    }
+
+    @Test
     void aNightThatIsPlannedAgainWaitsForAMachineWithItsFiles() throws Exception {
         Path input = Files.createDirectory(folder.resolve("input"));
         Files.setLastModifiedTime(Files.writeString(input.resolve("a.csv"), "id\n7\n"), FileTime.fromMillis(0));
