@@ -365,10 +365,16 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public void checkWritable() {
-        // The answer that it exists shows the permission too.
-        var _ = records()
-                .within(PROBES_FOLDER)
-                .create(Integer.toString(ThreadLocalRandom.current().nextInt(PROBES)), new byte[1]);
+        Records probes = records().within(PROBES_FOLDER);
+        String name = Integer.toString(ThreadLocalRandom.current().nextInt(PROBES));
+        // The answer that it exists shows the permission too, and that the store looks at the condition.
+        if (probes.create(name, new byte[1]) && probes.create(name, new byte[1])) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "The store of " + layout.warehouse()
+                            + " ignores If-None-Match on writes, so two nights could get the same numbers."
+                            + " Keep the warehouse in a store that honours it, such as MinIO, or in a shared folder.");
+        }
     }
 
     private Optional<Manifest> read(S3Address address, boolean withFiles) {

@@ -164,6 +164,6 @@ public interface Warehouse {
         collect(fateOfRunId);
     }
 
-    /** Fails unless files can be staged and published from this machine. */
+    /** Fails unless files can be staged and published from this machine, and a write that must not replace a file never does. */
     void checkWritable();
 }

@@ -40,6 +40,8 @@ public final class FaultyProxy implements AutoCloseable {
         /** As a proxy answers while its route has no backend. */
         NO_ROUTE,
         DENY,
+        /** As a store that applies conditions only to reads. */
+        DROP_CONDITION,
         /** Takes the whole request, and passes it on only at the next release, or when the proxy is closed. */
         HOLD
     }
@@ -127,13 +129,14 @@ public final class FaultyProxy implements AutoCloseable {
                 case THROTTLE -> SLOW_DOWN.getBytes(ISO_8859_1);
                 case NO_ROUTE -> NO_PAGE.getBytes(ISO_8859_1);
                 case DENY -> DENIED.getBytes(ISO_8859_1);
+                case DROP_CONDITION -> forward(head.replaceAll("(?im)^if-(none-)?match:.*\r\n", ""), body, fault);
                 default -> forward(head, body, fault);
             };
             int sent = switch (fault) {
                 case LOSE_ANSWER -> 0;
                 case CUT_ANSWER -> answer.length - 20;
                 case CUT_HEADERS -> new String(answer, ISO_8859_1).indexOf('\n') + 1;
-                case NONE, NO_ROUTE, DENY, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD -> answer.length;
+                case NONE, NO_ROUTE, DENY, DROP_CONDITION, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD -> answer.length;
             };
             client.getOutputStream().write(answer, 0, sent);
         } catch (IOException | InterruptedException e) {

@@ -74,7 +74,7 @@ class S3StoreTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"NONE", "HOLD", "DENY"})
+            names = {"NONE", "HOLD", "DENY", "DROP_CONDITION"})
     void everyOtherRequestFailsAndNothingIsLost(Fault fault) throws IOException {
         byte[] bytes = randomBytes(100_000);
         S3Address object = bucket.resolve("a b/c+d%.parquet");

@@ -165,21 +165,20 @@ class S3WarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void storeThatIgnoresConditionsIsRefusedEveryTime() throws IOException {
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), _ -> Fault.DROP_CONDITION)) {
+            Warehouse careless = withoutKeysThrough(proxy);
+            for (int start = 0; start < 3; start++) {
+                assertThatThrownBy(careless::checkWritable).hasMessageContaining("ignores If-None-Match");
+                warehouse().checkWritable();
+            }
+        }
+    }
+
+    @Test
     void storeThatForbidsDeletionTakesRunsAndIsAskedToDeleteOnlyOnce() throws IOException {
-        String bucket = layout.warehouse().bucket();
-        store.call(
-                "set a policy",
-                client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
-                {"Version": "2012-10-17", "Statement": [
-                  {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%1$s"},
-                  {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:PutObject"],
-                   "Resource": "arn:aws:s3:::%1$s/*"}]}
-                """.formatted(bucket))));
         try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), _ -> Fault.NONE)) {
-            Warehouse limited = new S3Warehouse(
-                    new S3Store(new S3Settings(
-                            List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT)),
-                    layout);
+            Warehouse limited = withoutKeysThrough(proxy);
             limited.checkWritable();
             limited.checkWritable();
             takeOver(new Logbook(limited), "ledger");
@@ -194,6 +193,23 @@ class S3WarehouseTest extends WarehouseContract {
             limited.collect(fates::get);
             assertThat(proxy.requests).hasValue(before + 1);
         }
+    }
+
+    /** It may list, read and write, and signs nothing. */
+    private Warehouse withoutKeysThrough(FaultyProxy proxy) {
+        String bucket = layout.warehouse().bucket();
+        store.call(
+                "set a policy",
+                client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
+                {"Version": "2012-10-17", "Statement": [
+                  {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%1$s"},
+                  {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:PutObject"],
+                   "Resource": "arn:aws:s3:::%1$s/*"}]}
+                """.formatted(bucket))));
+        return new S3Warehouse(
+                    new S3Store(new S3Settings(
+                            List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT)),
+                    layout);
     }
 
     @Test

@@ -25,7 +25,11 @@ record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) 
             case Request.ReadLogbook read -> logbook.read(read.known());
             case Request.EndsAt(var last) -> logbook.endsAt(last);
             case Request.FilesOf(var entry) -> logbook.filesOf(entry);
-            case Request.TakeOver take -> logbook.takeOver(take.before(), take.known(), take.ledgerId(), take.series());
+            case Request.TakeOver take -> {
+                // Its entry fences out another ledger only if the store honours conditions.
+                warehouse.checkWritable();
+                yield logbook.takeOver(take.before(), take.known(), take.ledgerId(), take.series());
+            }
             case Request.Append append -> logbook.append(append.last(), append.series(), append.run());
             case Request.Amend(var last, var batches) -> logbook.amend(last, batches);
             case Request.ReadContents _ -> warehouse.contents();
