@@ -174,7 +174,7 @@ class KnownInputIssuesTest {
     }
 
     private void assertRefused(Source source, ExpectedFile listed, String cause) {
-        assertThatThrownBy(() -> new Delivery(files(), List.of(listed)).requireAsListed(List.of(source)))
+        assertThatThrownBy(() -> new Delivery(files(), List.of(listed)).requireAsListed(List.of(source), Map.of()))
                 .hasMessageContaining(cause);
     }
 

@@ -128,7 +128,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             delivery.requireListedFiles();
             return;
         }
-        delivery.requireAsListed(pipeline.sources());
+        delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
         delivery.requireAllRead(pipeline.sources());
         List<Source> read = ReadFields.of(pipeline);
         Planning.refuseCopies(pipeline, read, catalog, delivery, files);

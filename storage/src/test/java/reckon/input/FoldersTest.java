@@ -61,8 +61,7 @@ class FoldersTest extends InputFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void hiddenNamesAreSkippedUnlessThePathSpellsThemOut(boolean bucket) throws Exception {
-        Store store = store(
-                bucket, "ev/a.csv", "ev/_k=1/b.csv", "ev/_tmp/0/c.csv", "ev/.stage/d.csv", "ev/_e.csv", "ev/._a.csv");
+        Store store = store(bucket, "ev/a.csv", "ev/_k=1/b.csv", "ev/_tmp/0/c.csv", "ev/.stage/d.csv", "ev/._a.csv");
         for (String glob : List.of(".", "ev", "ev/", "**", "ev/**", "ev/**/*.csv", "**/?.csv")) {
             assertThat(list(store, Format.CSV, glob)).as(glob).containsExactly("ev/_k=1/b.csv", "ev/a.csv");
         }
@@ -70,7 +69,6 @@ class FoldersTest extends InputFixture {
         assertThat(list(store, Format.CSV, "ev/*/*.csv")).containsExactly("ev/_k=1/b.csv");
         assertThat(list(store, Format.CSV, "ev/_tmp")).containsExactly("ev/_tmp/0/c.csv");
         assertThat(list(store, Format.CSV, "**/.stage/*.csv")).containsExactly("ev/.stage/d.csv");
-        assertThat(list(store, Format.CSV, "ev/_*.csv")).containsExactly("ev/_e.csv");
     }
 
     @ParameterizedTest

@@ -136,7 +136,8 @@ public final class FaultyProxy implements AutoCloseable {
                 case LOSE_ANSWER -> 0;
                 case CUT_ANSWER -> answer.length - 20;
                 case CUT_HEADERS -> new String(answer, ISO_8859_1).indexOf('\n') + 1;
-                case NONE, NO_ROUTE, DENY, DROP_CONDITION, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD -> answer.length;
+                case NONE, NO_ROUTE, DENY, DROP_CONDITION, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD ->
+                    answer.length;
             };
             client.getOutputStream().write(answer, 0, sent);
         } catch (IOException | InterruptedException e) {

@@ -207,9 +207,9 @@ class S3WarehouseTest extends WarehouseContract {
                    "Resource": "arn:aws:s3:::%1$s/*"}]}
                 """.formatted(bucket))));
         return new S3Warehouse(
-                    new S3Store(new S3Settings(
-                            List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT)),
-                    layout);
+                new S3Store(new S3Settings(
+                        List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT)),
+                layout);
     }
 
     @Test

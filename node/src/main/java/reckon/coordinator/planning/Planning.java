@@ -94,7 +94,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
             laps.note(catalog.account());
             published.checkSpelling(pipeline);
-            delivery.requireAsListed(pipeline.sources());
+            delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
             requireCounted(request, delivery, pipeline.sources());
             // An adoption runs only a part of its pipeline.
             if (!published.buildsClaims()) {

@@ -103,12 +103,14 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
         private final List<String> holders = new ArrayList<>();
         private final SortedSet<Long> times = new TreeSet<>(Comparator.reverseOrder());
         private long stamp;
+        private String checksum;
 
         Holders(SurveyedFile first, Layout layout) {
             this.first = first;
             this.layout = layout;
             times.add(first.modifiedMillis());
             stamp = first.origin().stamp();
+            checksum = first.origin().checksum();
         }
 
         void add(SurveyedFile copy, String machine) {
@@ -119,6 +121,7 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
                                 + " differ. Remove the wrong one, or copy the file again.");
             }
             holders.add(machine);
+            checksum = checksum.isEmpty() ? copy.origin().checksum() : checksum;
             times.add(copy.modifiedMillis());
             stamp += copy.origin().stamp() * (Origin.hashOf(machine) | 1);
         }
@@ -131,7 +134,8 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
                     first.rows(),
                     first.pieces(),
                     List.copyOf(holders));
-            return new AgreedFile(file, List.copyOf(times), first.origin().withStamp(stamp), layout);
+            return new AgreedFile(
+                    file, List.copyOf(times), first.origin().withStamp(stamp).withChecksum(checksum), layout);
         }
     }
 }

@@ -467,6 +467,16 @@ public final class Catalog implements AutoCloseable {
                 files);
     }
 
+    /** By path, the checksums that lie beside the files of these sources. A run that exists has pinned its versions. */
+    public SortedMap<String, String> checksumsBeside(List<Source> sources) {
+        SortedMap<String, String> sums = new TreeMap<>();
+        sources.stream()
+                .flatMap(source -> delivered.getOrDefault(source.spec(), List.of()).stream())
+                .filter(file -> !file.origin().checksum().isEmpty())
+                .forEach(file -> sums.put(file.file().path(), file.origin().checksum()));
+        return sums.isEmpty() || runExists() ? new TreeMap<>() : sums;
+    }
+
     private Source admitRejects(SourceSpec spec) {
         boolean stores = new ReadOptions(spec.rejecting(), database).flag("store_rejects", false);
         List<AgreedFile> files =
@@ -486,10 +496,17 @@ public final class Catalog implements AutoCloseable {
         List<String> holders = isOnMachines(spec) ? List.copyOf(bySite.keySet()) : List.of();
         List<Survey> surveys = List.copyOf(bySite.values());
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
-        AgreedFile.requireReadable(found, surveys, holders, needed);
+        // A path that is none of the source's shows an incomplete delivery. A run that exists must have its repeat
+        // answered.
+        List<Glob> globs = Glob.allOf(spec);
+        AgreedFile.requireReadable(
+                found,
+                surveys,
+                holders,
+                path -> globs.stream().anyMatch(glob -> glob.matches(path)) ? needed.test(path) : !runExists());
         admitted.ifPresent(first -> first.requireUnchangedIn(found, RunListing.searchedBy(requestFor(spec))));
         listing.add(requestFor(spec), found);
-        requireMatches(Glob.allOf(spec), found);
+        requireMatches(globs, found);
         return found;
     }
 

@@ -75,8 +75,10 @@ public final class Delivery {
         refuse(shortcomings());
     }
 
-    public void requireAsListed(List<Source> sources) {
-        if (expected.isEmpty()) {
+    /** @param beside by path, the checksums that lie beside the files. Those of the list go first. */
+    public void requireAsListed(List<Source> sources, Map<String, String> beside) {
+        beside.forEach(checksums::putIfAbsent);
+        if (expected.isEmpty() && checksums.isEmpty()) {
             return;
         }
         SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
@@ -255,7 +257,9 @@ public final class Delivery {
         if (!faults.isEmpty()) {
             throw new ReckonException(
                     DATA,
-                    "The input under " + files.mounts() + " is not as --expect lists it:\n  "
+                    "The input under " + files.mounts() + " is not as "
+                            + (expected.isEmpty() ? "the checksums beside its files say" : "--expect lists it")
+                            + ":\n  "
                             + String.join("\n  ", faults.subList(0, Math.min(MAX_NAMED, faults.size())))
                             + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""),
                     found.keySet().containsAll(expected.keySet()) ? null : new NoSuchFileException(files.root()));

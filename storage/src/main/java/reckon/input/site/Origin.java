@@ -12,9 +12,10 @@ import reckon.input.store.Store;
  * @param target the path under the root that links lead to, or empty if none is on the way
  * @param link if the file's own name is a link, where that lies once the links to folders are followed; else empty
  * @param glimpse a hash of its unpacked start or its footer, which equal files share however they were stored, or 0
+ * @param checksum what its sender has put beside it, or empty
  */
-public record Origin(long stamp, String target, String link, long glimpse) {
-    public static final Origin NONE = new Origin(0, "", "", 0);
+public record Origin(long stamp, String target, String link, long glimpse, String checksum) {
+    public static final Origin NONE = new Origin(0, "", "", 0, "");
 
     public static long hashOf(String text) {
         return hashOf(text.getBytes(UTF_8));
@@ -25,10 +26,14 @@ public record Origin(long stamp, String target, String link, long glimpse) {
     }
 
     public Origin withStamp(long other) {
-        return new Origin(other, target, link, glimpse);
+        return new Origin(other, target, link, glimpse, checksum);
     }
 
     Origin withGlimpse(long other) {
-        return new Origin(stamp, target, link, other);
+        return new Origin(stamp, target, link, other, checksum);
+    }
+
+    public Origin withChecksum(String other) {
+        return new Origin(stamp, target, link, glimpse, other);
     }
 }

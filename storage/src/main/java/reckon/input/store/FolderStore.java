@@ -46,6 +46,11 @@ public final class FolderStore implements Store {
                 if (!Files.notExists(root.resolve(start))) {
                     Listing listing = new Listing(this, glob, root.toRealPath().toString());
                     visit(confined(start), start, glob, listing, parallelism());
+                    // A search that starts at a file does not come across its neighbours.
+                    ChecksumFiles.ENDINGS.stream()
+                            .map(start::concat)
+                            .filter(path -> Files.exists(root.resolve(path)))
+                            .forEach(listing::pass);
                     found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
                 }
             }
@@ -156,7 +161,7 @@ public final class FolderStore implements Store {
         try {
             long stamp = Origin.hashOf(stampOf(real));
             Origin origin =
-                    target.equals(path) ? Origin.NONE.withStamp(stamp) : new Origin(stamp, target, linkAt(path), 0);
+                    target.equals(path) ? Origin.NONE.withStamp(stamp) : new Origin(stamp, target, linkAt(path), 0, "");
             return Optional.of(new Entry(
                     path, attributes.size(), attributes.lastModifiedTime().toMillis(), "", origin, real));
         } catch (NoSuchFileException removedSinceTheListing) {

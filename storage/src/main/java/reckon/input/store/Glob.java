@@ -49,6 +49,7 @@ public final class Glob {
     private final String start;
 
     private final Pattern files;
+    private final Pattern withUnderscores;
     private final List<Pattern> folders = new ArrayList<>();
     private final boolean isPlain;
     private final boolean anyDepth;
@@ -95,6 +96,7 @@ public final class Glob {
         spec = whole.spec;
         prefix = whole.prefix;
         files = whole.files;
+        withUnderscores = whole.withUnderscores;
         folders.addAll(whole.folders);
         isPlain = whole.isPlain;
         anyDepth = whole.anyDepth;
@@ -133,6 +135,7 @@ public final class Glob {
             regex.append(names.isEmpty() ? anyFile : "(?:/" + anyFile + ")?");
         }
         files = compile(regex.toString());
+        withUnderscores = compile(regex.toString().replace(visibleFile, ""));
         entersHiddenFolders = names.stream().skip(folders.size()).anyMatch(Glob::spellsHidden);
     }
 
@@ -164,6 +167,27 @@ public final class Glob {
         return (only == null || only.contains(path))
                 && files.matcher(path).matches()
                 && !(isForeign(path) && NO_DATA.matcher(path).find());
+    }
+
+    /** Whether it would take this file for data, were it not for the underscore with which its name starts. */
+    boolean skipsForItsName(String path) {
+        return Leftovers.nameOf(path).startsWith("_")
+                && (namesData(path) || hasEndingOf(path))
+                && !isForeign(path)
+                && withUnderscores.matcher(path).matches()
+                && !matches(path);
+    }
+
+    boolean hasEndingOf(String path) {
+        int dot = path.lastIndexOf('.');
+        return dot > path.lastIndexOf('/') && text.endsWith(path.substring(dot));
+    }
+
+    /** @param folder with its slash, or empty for the root */
+    boolean searches(String folder) {
+        return folder.isEmpty()
+                ? prefix.isEmpty()
+                : folder.startsWith(start) && mayMatchIn(folder.substring(0, folder.length() - 1));
     }
 
     /** Whether an earlier listing has settled its files, and judged what lay beside them. */

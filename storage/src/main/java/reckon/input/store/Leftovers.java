@@ -12,17 +12,20 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.input.Failures;
 import reckon.input.Parallel;
+import reckon.input.site.Unreadable;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** Refuses files that their writer does not count, in the layouts that have no folder with a log. */
+/** Refuses files that their writer does not count, in the layouts that have no folder with a log, and deliveries that are not all there. */
 final class Leftovers {
     /** Databricks opens a write with the first, and names the files that it added and removed in the second. */
     private static final Pattern MARK = Pattern.compile("(?:^|/)_(?:started|committed)_(?:vacuum)?\\d+\\z");
@@ -36,9 +39,16 @@ final class Leftovers {
     private static final Pattern DUCKLAKE =
             Pattern.compile("(?:^|/)ducklake-[-\\p{XDigit}]{36}(?:-delete)?\\.parquet\\z");
 
+    /** Spark and Hadoop write there, move the parts up, and then put {@code _SUCCESS} beside them. */
+    private static final Pattern TEMPORARY = Pattern.compile("(?<=^|/)_temporary(?:/|\\z)");
+
     private record Commit(String mark, Set<String> added, Set<String> removed) {}
 
     private final Store store;
+    private final Glob glob;
+    private final SortedSet<String> skipped = new TreeSet<>();
+    private final SortedSet<String> begun = new TreeSet<>();
+    private final Set<String> finished = new HashSet<>();
     private final String root;
     private final SortedSet<String> marks = new TreeSet<>();
 
@@ -46,7 +56,8 @@ final class Leftovers {
     private final SortedMap<String, String> transactions = new TreeMap<>();
 
     /** @param root where the store's paths start */
-    Leftovers(Store store, String root) {
+    Leftovers(Store store, Glob glob, String root) {
+        this.glob = glob;
         this.store = store;
         this.root = "/" + root + "/";
     }
@@ -56,10 +67,47 @@ final class Leftovers {
         if (path.contains("ed_") && MARK.matcher(path).find()) {
             marks.add(path);
         }
+        if (path.startsWith("_") || path.contains("/_")) {
+            noticeHidden(path);
+        }
         String whole = root + path;
         Matcher transaction = TRANSACTION.matcher(whole);
         if ((whole.contains("base_") || whole.contains("delta_")) && transaction.find()) {
             transactions.putIfAbsent(whole.substring(0, transaction.start(1)), transaction.group(1));
+        }
+    }
+
+    private void noticeHidden(String path) {
+        Matcher temporary = TEMPORARY.matcher(path);
+        if (temporary.find()) {
+            begun.add(path.substring(0, temporary.start()));
+        } else if (nameOf(path).equals("_SUCCESS")) {
+            finished.add(folderOf(path));
+        } else if (glob.skipsForItsName(path)) {
+            skipped.add(path);
+        }
+    }
+
+    /** Each report has the path of its evidence, which is none of the glob's files. It is void if another glob of the source reads that path. */
+    void reportLacking(Consumer<Unreadable> onLacking) {
+        BiConsumer<String, String> report =
+                (path, text) -> onLacking.accept(new Unreadable(path, DATA, text, true, false));
+        for (String folder : begun) {
+            if (!finished.contains(folder) && glob.searches(folder)) {
+                report.accept(
+                        folder + "_temporary",
+                        folder + "_temporary has no _SUCCESS beside it, so its writer has not finished."
+                                + " Wait for the writer. If it has failed, delete _temporary and deliver all files again.");
+            }
+        }
+        for (String file : skipped) {
+            if (store.find(file).isPresent()) {
+                report.accept(
+                        file,
+                        ("'%s' would skip %s, since its name starts with _. To read it, rename it or list its path too."
+                                        + " To leave it out, move it away or begin the glob's last name with [!_], as in [!_]*.%s.")
+                                .formatted(glob, file, file.substring(file.lastIndexOf('.') + 1)));
+            }
         }
     }
 
@@ -124,8 +172,12 @@ final class Leftovers {
     }
 
     /** With its slash. */
-    private static String folderOf(String path) {
+    static String folderOf(String path) {
         return path.substring(0, path.lastIndexOf('/', path.length() - 2) + 1);
+    }
+
+    static String nameOf(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
     }
 
     private static ReckonException ofTable(String file, String table) {

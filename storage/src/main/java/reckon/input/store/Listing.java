@@ -61,12 +61,14 @@ final class Listing {
     private final Glob glob;
     private final String root;
     private final Leftovers leftovers;
+    private final ChecksumFiles checksums;
     private final SortedMap<String, Store.Entry> found = new TreeMap<>();
     private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
     /** @param root where the store's paths start */
     Listing(Store store, Glob glob, String root) {
-        this.leftovers = new Leftovers(store, root);
+        this.leftovers = new Leftovers(store, glob, root);
+        this.checksums = new ChecksumFiles(store, glob);
         this.root = root;
         this.glob = glob;
     }
@@ -101,6 +103,7 @@ final class Listing {
     /** Is told of every name that the search comes across, whether it matches or not. */
     synchronized void pass(String path) {
         leftovers.notice(path);
+        checksums.notice(path);
     }
 
     /** Takes note of a path if it belongs to a table's log. A folder's ends in a slash. Any thread may call it. */
@@ -126,7 +129,10 @@ final class Listing {
         if (!found.containsKey(glob.prefix()) && !glob.isSettled()) {
             refuseTables(explore, threads);
             leftovers.refuseAmong(found.keySet());
+            leftovers.reportLacking(onForeign);
+            checksums.reportMissing(found, onForeign);
         }
+        checksums.addTo(found);
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
             String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))

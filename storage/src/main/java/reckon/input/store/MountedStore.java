@@ -169,7 +169,12 @@ final class MountedStore implements Store {
         return at(
                 path,
                 entry,
-                new Origin(origin.stamp(), outside(name, origin.target()), origin.link(), origin.glimpse()));
+                new Origin(
+                        origin.stamp(),
+                        outside(name, origin.target()),
+                        origin.link(),
+                        origin.glimpse(),
+                        origin.checksum()));
     }
 
     /** An empty path stands for none. */

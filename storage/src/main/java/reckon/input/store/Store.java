@@ -37,6 +37,10 @@ public interface Store {
         public Entry(String path, long bytes, long modifiedMillis, String version) {
             this(path, bytes, modifiedMillis, version, Origin.NONE, null);
         }
+
+        Entry withChecksum(String checksum) {
+            return new Entry(path, bytes, modifiedMillis, version, origin.withChecksum(checksum), place);
+        }
     }
 
     /**
@@ -98,7 +102,7 @@ public interface Store {
     /**
      * The files that match any of the globs, each once, sorted by path.
      *
-     * @param onForeign is told if a folder also holds files of another format
+     * @param onForeign is told if a folder also holds files of another format, or shows that some of its own are lacking
      */
     List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign);
 

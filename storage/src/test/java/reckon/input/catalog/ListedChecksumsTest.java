@@ -6,6 +6,7 @@ import static reckon.plan.ReckonException.Kind.TRANSIENT;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -78,9 +79,10 @@ class ListedChecksumsTest extends InputFixture {
                                 new ExpectedFile("a.csv", null, sum),
                                 new ExpectedFile("_DONE", 0L, DigestUtils.md5Hex(""))));
                 delivery.foresee(List.of(Input.spec("a.csv")));
-                delivery.requireAsListed(sources);
+                delivery.requireAsListed(sources, Map.of());
             }
-            assertFails(DATA, () -> new Delivery(files, LIST).requireAsListed(sources), "a.csv has the checksum");
+            assertFails(
+                    DATA, () -> new Delivery(files, LIST).requireAsListed(sources, Map.of()), "a.csv has the checksum");
         }
     }
 
@@ -103,7 +105,7 @@ class ListedChecksumsTest extends InputFixture {
         try (Catalog catalog = Catalog.onMachines(machines, 1, input.site, "/night", "")) {
             Pipeline pipeline = new Pipeline(List.of(catalog.pin(Input.spec("a.csv"))), List.of(), 0);
             Delivery delivery = new Delivery(new InputFiles("/night", input.site, machines), LIST);
-            delivery.requireAsListed(pipeline.sources());
+            delivery.requireAsListed(pipeline.sources(), Map.of());
             return delivery.withComparedCopies(pipeline)
                     .sources()
                     .getFirst()

@@ -1,0 +1,112 @@
+package reckon.input.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.input.Failures;
+import reckon.input.Parallel;
+import reckon.input.site.Unreadable;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Lists;
+
+/** The checksums that a sender has put beside its files: {@code a.csv.sha256} for one, or a list such as {@code SHA256SUMS}. */
+final class ChecksumFiles {
+    static final List<String> ENDINGS = List.of(".md5", ".sha1", ".sha256", ".sha512");
+
+    private static final Pattern NAME =
+            Pattern.compile("(?is)(.*)\\.(?:md5|sha1|sha256|sha512)|(?:.*/)?(?:md5|sha1|sha256|sha512)sums");
+
+    /** Wherever the tool puts it: alone, before the file's name, or after it. */
+    private static final Pattern DIGITS = Pattern.compile("(?<![^\\s=])\\\\?(\\p{XDigit}{32,})(?!\\S)");
+
+    private static final Pattern LINE = Pattern.compile("(?m)^(\\p{XDigit}{32,}) [ *](?:\\./)?(.+)$");
+    private static final int MOST_BYTES = 64 << 20;
+
+    private record Sent(String path, String checksum) {}
+
+    private final Store store;
+    private final Glob glob;
+    private final SortedSet<String> paths = new TreeSet<>();
+
+    ChecksumFiles(Store store, Glob glob) {
+        this.store = store;
+        this.glob = glob;
+    }
+
+    /** Must see every name in the folders of the files that are read. */
+    void notice(String path) {
+        if (!Glob.namesData(path) && NAME.matcher(path).matches()) {
+            paths.add(path);
+        }
+    }
+
+    /** Gives the files their checksums, which are compared once it is known which files the run reads. */
+    void addTo(SortedMap<String, Store.Entry> found) {
+        List<String> wanted = Lists.filter(
+                List.copyOf(paths),
+                path -> subjectOf(path)
+                        .map(found::containsKey)
+                        .orElseGet(() ->
+                                !Leftovers.nameOf(path).startsWith(".") && glob.searches(Leftovers.folderOf(path))));
+        for (List<Sent> sums :
+                Parallel.map(wanted, store.parallelism(), path -> Failures.reading(path, () -> read(path)))) {
+            for (Sent sent : Lists.filter(sums, any -> ExpectedFile.isChecksum(any.checksum()))) {
+                found.computeIfPresent(
+                        sent.path(),
+                        (_, entry) -> entry.withChecksum(sent.checksum().toLowerCase(Locale.ROOT)));
+            }
+        }
+    }
+
+    /** A file that was packed after its checksum was taken is there. Another machine may have one that is not. */
+    void reportMissing(Map<String, Store.Entry> found, Consumer<Unreadable> onMissing) {
+        for (String path : paths) {
+            subjectOf(path)
+                    .filter(file -> glob.matches(file) && !glob.isForeign(file))
+                    .filter(file -> Stream.of("", ".gz", ".zst").noneMatch(end -> found.containsKey(file + end)))
+                    .ifPresent(file -> onMissing.accept(new Unreadable(
+                            file,
+                            DATA,
+                            "%s is missing, though %s is there. Wait for the file, or delete its checksum."
+                                    .formatted(file, path),
+                            true,
+                            false)));
+        }
+    }
+
+    /** Empty for a list. */
+    private Optional<String> subjectOf(String path) {
+        Matcher name = NAME.matcher(path);
+        return Optional.ofNullable(name.matches() ? name.group(1) : null)
+                .filter(file -> Glob.namesData(file) || glob.hasEndingOf(file));
+    }
+
+    private List<Sent> read(String path) {
+        String text = store.find(path).map(this::textOf).orElse("");
+        return subjectOf(path)
+                .map(file -> DIGITS.matcher(text).results().limit(1).map(sum -> new Sent(file, sum.group(1))))
+                .orElseGet(() -> LINE.matcher(text)
+                        .results()
+                        .map(line -> new Sent(Leftovers.folderOf(path) + line.group(2), line.group(1))))
+                .toList();
+    }
+
+    /** Without the byte order mark and the zeros of the UTF-16 that PowerShell writes. */
+    private String textOf(Store.Entry entry) {
+        try (OpenFile file = store.open(entry)) {
+            byte[] bytes = file.size() == 0 ? new byte[0] : file.read(0, (int) Math.min(MOST_BYTES, file.size()));
+            return new String(bytes, UTF_8).replaceAll("^[\uFEFF\uFFFD]+|\0", "");
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package reckon.input.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.input.InputFixture;
+import reckon.input.site.LocalSite;
+import reckon.input.store.BucketStore;
+import reckon.input.store.FolderStore;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
+
+/** Deliveries whose own folder shows that they are not whole, in a folder and in a bucket. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class IncompleteDeliveryTest extends InputFixture {
+    private static final String ROWS = "id,kg\n2,125\n";
+    private static final String CUT = "id,kg\n2,1";
+    private static final String SHA = DigestUtils.sha256Hex(ROWS);
+
+    @Parameter
+    boolean inBucket;
+
+    private S3Address bucket;
+    private List<String> ofEarlierRun = List.of();
+
+    @BeforeEach
+    void deliverOne() throws IOException {
+        bucket = inBucket ? LocalS3.shared().newBucket().resolve("night") : null;
+        put("in/a.csv", "id,kg\n1,10\n");
+    }
+
+    @Test
+    void aFolderThatSparkHasNotFinishedIsRefusedEvenWithoutAPart() throws IOException {
+        put("in/north/_temporary/0/task_1/part-1.csv", ROWS);
+        for (String glob : List.of("in", ".", "in/**/*.csv")) {
+            assertFails(DATA, () -> read(glob), "in/north/_temporary", "_SUCCESS");
+        }
+        assertThat(read("in/*.csv")).containsExactly("in/a.csv");
+        put("in/north/_SUCCESS", "");
+        assertThat(read("in")).containsExactly("in/a.csv");
+    }
+
+    @Test
+    void aFileThatOnlyItsUnderscoreHidesIsRefusedUntilThePipelineChooses() throws IOException {
+        put("in/_north.csv", ROWS);
+        for (String glob : List.of("in", "in/*", "in/*.csv", "**")) {
+            assertFails(DATA, () -> read(glob), "in/_north.csv", "[!_]*.csv");
+        }
+        assertThat(read("in/[!_]*.csv")).containsExactly("in/a.csv");
+        assertThat(read("in/*.csv", "in/_north.csv")).containsExactly("in/_north.csv", "in/a.csv");
+
+        put("txt/a.txt", ROWS);
+        put("txt/_b.txt", ROWS);
+        assertFails(DATA, () -> read("txt/*.txt"), "txt/_b.txt");
+    }
+
+    @Test
+    void whatUsualToolsLeaveBesideAWholeDeliveryDoesNoHarm() throws IOException {
+        for (String path : List.of(
+                "in/_SUCCESS",
+                "in/._SUCCESS.crc",
+                "in/.a.csv.crc",
+                "in/_metadata",
+                "in/_summary.parquet",
+                "in/._a.csv",
+                "in/._a.csv.sha256",
+                "in/._SHA256SUMS",
+                "in/.DS_Store",
+                "in/__MACOSX/._a.csv",
+                "in/.a.csv.Xy3kQz",
+                "in/.rsync-partial/a.csv",
+                "in/.hive-staging_1/_temporary/a.csv",
+                "in/_old/_temporary/a.csv",
+                "in/_old.csv/part-0.csv",
+                "in/_old/b.csv.md5",
+                "in/night.tar.sha256",
+                "inbox/_temporary/a.csv",
+                "_temporary/a.csv")) {
+            put(path, "x");
+        }
+        put("in/a.csv.md5", "");
+        assertThat(read("in")).containsExactly("in/a.csv");
+        assertThat(read("in/*.csv")).containsExactly("in/a.csv");
+    }
+
+    @Test
+    void aChecksumBesideAFileCountsHoweverItIsWritten() throws IOException {
+        record Sum(String name, byte[] text) {
+            Sum(String name, String text) {
+                this(name, text.getBytes(UTF_8));
+            }
+        }
+        int number = 0;
+        for (Sum sum : List.of(
+                new Sum("b.csv.sha256", SHA + "  /out/night/b.csv\n"),
+                new Sum("b.csv.sha256", "SHA256 (b.csv) = " + SHA + "\n"),
+                new Sum("b.csv.sha256", ("\uFEFF" + SHA.toUpperCase(Locale.ROOT) + "\r\n").getBytes(UTF_16LE)),
+                new Sum("b.csv.md5", DigestUtils.md5Hex(ROWS)),
+                new Sum("SHA256SUMS", DigestUtils.sha256Hex("") + "  gone.csv\r\n" + SHA + " *./b.csv\r\n"),
+                new Sum("night.sha1", DigestUtils.sha1Hex(ROWS) + "  b.csv\n"))) {
+            String folder = "d" + number++;
+            put(folder + "/" + sum.name(), sum.text());
+            put(folder + "/b.csv", CUT);
+            assertFails(DATA, () -> read(folder), folder + "/b.csv has the checksum", "beside its files");
+            put(folder + "/b.csv", ROWS);
+            assertThat(read(folder + "/*.csv")).containsExactly(folder + "/b.csv");
+        }
+        put("d0/b.csv", CUT);
+        assertFails(DATA, () -> read("d0/b.csv"), "d0/b.csv has the checksum");
+    }
+
+    @Test
+    void aChecksumWithoutItsFileIsRefused() throws IOException {
+        put("in/b.csv.sha256", SHA);
+        assertFails(DATA, () -> read("in/*.csv"), "in/b.csv is missing");
+        assertThat(read("in/a*.csv")).containsExactly("in/a.csv");
+    }
+
+    @Test
+    void theRepeatOfARunIsStillAnswered() throws IOException {
+        put("in/_north.csv", ROWS);
+        put("in/_temporary/0/part-1.csv", ROWS);
+        put("in/a.csv.sha256", SHA);
+        ofEarlierRun = List.of("in/a.csv");
+        assertThat(read("in/*.csv")).containsExactly("in/a.csv");
+    }
+
+    private void put(String path, String text) throws IOException {
+        put(path, text.getBytes(UTF_8));
+    }
+
+    private void put(String path, byte[] bytes) throws IOException {
+        if (inBucket) {
+            LocalS3.shared().store().put(bucket.resolve(path), bytes);
+        } else {
+            input.write(path, bytes);
+        }
+    }
+
+    private List<String> read(String... globs) throws IOException {
+        String root = inBucket ? bucket.toString() : input.root.toString();
+        var store = inBucket ? new BucketStore(LocalS3.shared().store(), root, false) : new FolderStore(input.root);
+        try (LocalSite site = new LocalSite((_, _) -> store);
+                Catalog catalog = Catalog.shared(site, root, "")) {
+            catalog.recall(() -> ofEarlierRun);
+            List<Source> sources =
+                    List.of(catalog.pin(new SourceSpec(SourceSpec.Format.CSV, List.of(globs), new TreeMap<>(), false)));
+            new Delivery(new InputFiles(root, site, new TreeMap<>()), List.of())
+                    .requireAsListed(sources, catalog.checksumsBeside(sources));
+            return Lists.map(sources.getFirst().files(), Source.PinnedFile::path);
+        }
+    }
+}
