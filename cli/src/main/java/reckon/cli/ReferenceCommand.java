@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import reckon.coordinator.admission.EarlierInput;
+import reckon.coordinator.planning.EarlierInput;
 import reckon.coordinator.planning.PublishedView;
 import reckon.local.Layout;
 import reckon.plan.Mounts;

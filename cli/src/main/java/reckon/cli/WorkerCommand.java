@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import reckon.coordinator.Ports;
+import reckon.coordinator.member.Ports;
 import reckon.input.store.Scratch;
 import reckon.net.Address;
 import reckon.site.SiteMessage;

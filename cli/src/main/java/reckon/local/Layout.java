@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import reckon.client.QuickJson;
-import reckon.coordinator.Ports;
+import reckon.coordinator.member.Ports;
 import reckon.plan.StoredFormat;
 import tools.jackson.databind.JsonNode;
 

@@ -23,6 +23,8 @@ import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.Ticket;
 import reckon.coordinator.checks.RunChecks;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.RecordedAnswers;
 import reckon.ledger.Announcement;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
@@ -45,7 +47,8 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param leadership throws unless this coordinator leads
  */
-record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
+record CoordinatorApi(
+        Majority majority, Warehouse warehouse, String warehouseAddress, Supplier<Leadership> leadership) {
 
     /** A client then asks again. */
     private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(30);
@@ -79,12 +82,15 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
     private record Heading(@Nullable String key, @Nullable Boolean dryRun) {}
 
     List<Route> routes() {
-        RecordedAnswers answers = new RecordedAnswers(services.majority());
+        RecordedAnswers answers = new RecordedAnswers(majority);
         return List.of(
                 Route.post(
                                 "/v1/explain",
-                                request -> Optional.of(
-                                        leadership.get().admission().explain(request.bodyAs(PipelineRequest.class))))
+                                request -> Optional.of(leadership
+                                        .get()
+                                        .planner()
+                                        .requests()
+                                        .explain(request.bodyAs(PipelineRequest.class))))
                         .openTo(TokenRole.SUBMITTER),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request)))
                         .announcedBy(this::announce)
@@ -108,18 +114,18 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
 
     private Optional<ObjectNode> record(Leadership leader, String key) {
         leader.publisher().requireInStep();
-        return services.majority()
-                .readFresh(view -> view.run(key))
+        return majority.readFresh(view -> view.run(key))
                 .map(run -> ShownRun.of(
                         run,
                         leader.views().status(run),
-                        services,
+                        majority,
+                        warehouse,
+                        warehouseAddress,
                         leader.publisher().failedPlans()));
     }
 
     private Optional<ObjectNode> analysis(Leadership leader, String key) {
-        return services.majority()
-                .read(view -> view.run(key))
+        return majority.read(view -> view.run(key))
                 .flatMap(run -> leader.views().scheduler().record(run.id()))
                 .map(record -> record.detail().analysis())
                 .map(analysis ->
@@ -127,7 +133,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private Optional<Route.Page> detail(Leadership leader, String key) {
-        return services.majority().read(view -> view.run(key)).flatMap(leader.views()::detail);
+        return majority.read(view -> view.run(key)).flatMap(leader.views()::detail);
     }
 
     private RunStatus submit(Leadership leader, Request request) {
@@ -143,7 +149,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
             announce(request);
             throw e;
         } catch (ReckonException e) {
-            if (ticket == null && LedgerState.CANCELLED.equals(e.getMessage())) {
+            if (ticket == null && e.getCause() instanceof Ticket.Ended) {
                 throw new ReckonException(
                         e.kind(),
                         "%s. To start key '%s' again, add ?ticket=ID with a new ID, or use `reckon run`."
@@ -167,7 +173,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
     /** Its client is about to be told to ask again, so from now on a cancellation at any leader must end it. */
     private void announce(Request request) {
         String id = submissionIdOf(request);
-        if (request.query().containsKey("ticket") && !services.majority().read(view -> view.knowsSubmission(id))) {
+        if (request.query().containsKey("ticket") && !majority.read(view -> view.knowsSubmission(id))) {
             keyOfRealRun(request)
                     .ifPresent(key ->
                             announce(new Announcement(id, key, request.caller().name(), System.currentTimeMillis())));
@@ -175,7 +181,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private void announce(Announcement submission) {
-        services.majority().apply(new Command.Announce(submission));
+        majority.apply(new Command.Announce(submission));
     }
 
     /** Empty also for a wrong request, which its own work reports. */
@@ -205,8 +211,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 ? view.run(request.argument())
                 : view.runEver(id).filter(run -> run.key().equals(request.argument()));
         // What becomes of one id is final, so a stale view can only be late. A key can pass to another run.
-        if (id == null || services.majority().read(find).isEmpty()) {
-            services.majority().apply(new Command.NoOp());
+        if (id == null || majority.read(find).isEmpty()) {
+            majority.apply(new Command.NoOp());
         }
         Optional<Run> run = awaitEnd(leader, find, request.waitOr(Duration.ZERO));
         leader.publisher().requireUpToDate();
@@ -216,19 +222,18 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private Optional<Run> awaitEnd(Leadership leader, Function<LedgerView, Optional<Run>> find, Duration limit) {
-        var _ = services.changes()
+        var _ = majority.changes()
                 .await(
                         limit,
                         () -> leader.publisher().isClosed()
-                                || services.majority()
-                                        .read(find)
+                                || majority.read(find)
                                         .map(Run::state)
                                         .filter(state -> state.isUndecided() || state == Run.State.COMMITTED)
                                         .isEmpty());
         if (leader.publisher().isClosed()) {
-            throw services.majority().notLeader();
+            throw majority.notLeader();
         }
-        return services.majority().read(find);
+        return majority.read(find);
     }
 
     /** The caller may have seen the manifest a moment before the ledger calls the run published. */
@@ -242,23 +247,21 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         Leadership leader = leadership.get();
         leader.publisher().requireInStep();
         awaitPublication(leader, key);
-        RunChecks checks = leader.admission().checks;
+        RunChecks checks = leader.checks();
         return leader.publisher().reading(() -> checkedOutput(key, checks));
     }
 
     private Optional<Output> checkedOutput(String key, RunChecks checks) {
-        Optional<Run> latest = services.majority().readFresh(view -> view.run(key));
+        Optional<Run> latest = majority.readFresh(view -> view.run(key));
         if (latest.isPresent() && latest.get().state() == Run.State.TRIED) {
-            return TrialOutput.of(services.warehouseAddress(), latest.get().id())
-                    .find()
-                    .map(found -> {
-                        checks.requireUnchanged(latest.get(), found);
-                        return Output.of(key, found.location(), found.files(), Trials.NOTICE);
-                    });
+            return TrialOutput.of(warehouseAddress, latest.get().id()).find().map(found -> {
+                checks.requireUnchanged(latest.get(), found);
+                return Output.of(key, found.location(), found.files(), Trials.NOTICE);
+            });
         }
         latest.ifPresent(checks::requireUnchanged);
         return latest.filter(Run::hasTables)
-                .flatMap(run -> services.warehouse().find(run.key()))
+                .flatMap(run -> warehouse.find(run.key()))
                 .map(published -> Output.of(key, published.location(), published.files(), null));
     }
 
@@ -266,7 +269,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         String key = request.argument();
         Caller caller = request.caller();
         leader.publisher().requireUpToDate();
-        Majority majority = services.majority();
+
         List<Ticket> waiting = leader.admission().underWay().stream()
                 .filter(ticket -> ticket.submission.key().equals(key))
                 .toList();
@@ -330,7 +333,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 !request.body().isBlank() && request.bodyAs(Retirement.class).forget();
         leader.publisher().requireInStep();
         awaitPublication(leader, request.argument());
-        Majority majority = services.majority();
+
         if (majority.require(new Command.Retire(request.argument(), forget)) instanceof Reply.Changed(Run before)
                 && before.retention() == Retention.RETIRED) {
             // A backup may have brought its files back.
@@ -338,7 +341,7 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
         }
         Supplier<Optional<Run>> retired = () -> majority.read(view -> view.run(request.argument()))
                 .filter(run -> run.retention() != Retention.RETIRING);
-        var _ = services.changes()
+        var _ = majority.changes()
                 .await(
                         LONGEST_RETIREMENT,
                         () -> leader.publisher().isClosed() || retired.get().isPresent());
@@ -350,8 +353,8 @@ record CoordinatorApi(Services services, Supplier<Leadership> leadership) {
                 .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `last`"));
         leader.publisher().requireInStep();
         String name = request.argument();
-        Reply reply = services.majority().apply(move.apply(name, last));
-        Long standing = services.majority().read(LedgerView::series).get(name);
+        Reply reply = majority.apply(move.apply(name, last));
+        Long standing = majority.read(LedgerView::series).get(name);
         // Either answer tells where the series stands.
         if (standing != null) {
             leader.publisher().recordNewSeries();

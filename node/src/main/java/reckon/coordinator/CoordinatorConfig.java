@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import reckon.coordinator.member.Ports;
 import reckon.input.store.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
@@ -49,9 +50,5 @@ public record CoordinatorConfig(
     static Member member(String id, Address coordinator) {
         Address raft = Ports.forRaft(coordinator);
         return new Member(id, raft.host(), raft.port());
-    }
-
-    static Address addressOf(Member member) {
-        return Ports.ofRaft(new Address(member.host(), member.port()));
     }
 }

@@ -16,15 +16,20 @@ import org.slf4j.LoggerFactory;
 import reckon.api.ApiServer;
 import reckon.api.Route;
 import reckon.coordinator.catalog.CatalogApi;
+import reckon.coordinator.commit.FirstLook;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.compare.DifferencesApi;
-import reckon.coordinator.custody.FirstLook;
 import reckon.coordinator.custody.Founding;
 import reckon.coordinator.custody.SecondOpinion;
 import reckon.coordinator.custody.WarehouseWitness;
 import reckon.coordinator.index.IndexApi;
+import reckon.coordinator.member.Changes;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Peers;
+import reckon.coordinator.member.Ports;
+import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.planning.ClusterPlanning;
-import reckon.coordinator.planning.Rehearsal;
+import reckon.coordinator.rehearsal.Rehearsal;
 import reckon.gate.GateMessage;
 import reckon.input.store.Scratch;
 import reckon.ledger.Command;
@@ -53,10 +58,11 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final Changes changes = new Changes();
     /** The ledger may call back before its start has returned. */
-    private final CompletableFuture<Services> started = new CompletableFuture<>();
+    private final CompletableFuture<Wiring> started = new CompletableFuture<>();
 
     private final RemoteSites sites;
-    private final Services services;
+    private final Majority majority;
+    private final Transport transport;
     private final ApiServer api;
     private final FirstLook firstLook;
     private volatile Optional<Leadership> leadership = Optional.empty();
@@ -73,7 +79,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
         Founding founding = new Founding(config.credentials(), warehouse);
         FormerTokens.refuse(config.credentials(), config.folder());
-        Transport transport = new Transport(
+        transport = new Transport(
                 Ports.forWorkers(config.address()),
                 identity,
                 List.of(Message.class, SiteMessage.class, GateMessage.class),
@@ -83,33 +89,44 @@ public final class CoordinatorNode implements AutoCloseable {
         Scratch.sweep();
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
-        Majority majority = new Majority(
-                config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()), founding.isFirstUse());
+        majority = new Majority(
+                config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()), founding.isFirstUse(), changes);
         ClusterPlanning planning =
                 new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records(), majority);
-        services = new Services(
-                majority,
-                transport,
+        Peers peers = new Peers(majority, transport);
+        Wiring wiring = new Wiring(
+                peers,
                 new Seal(identity),
                 opened,
                 warehouse,
                 Files.createDirectories(scratch),
                 planning,
-                changes);
-        started.complete(services);
-        firstLook = new FirstLook(services, founding);
+                new SecondOpinion(peers, opened));
+        started.complete(wiring);
+        firstLook = new FirstLook(majority, founding, () -> wiring.commitHost(0));
         Thread rehearsal = startRehearsal(
                 scratch.resolve("rehearsal"), folder -> Rehearsal.plan(folder, () -> majority.otherLeader() != null));
         transport.start();
         List<Route> routes = new ArrayList<>(WebPage.routes());
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
-        routes.addAll(new StatusApi(config, services, leader, rehearsal::isAlive).routes());
-        routes.addAll(new CoordinatorApi(services, leader).routes());
+        Supplier<Publisher> publisher = () -> leader.get().publisher();
+        routes.addAll(new StatusApi(config, majority, warehouse, leader, rehearsal::isAlive).routes());
+        routes.addAll(new CoordinatorApi(majority, opened, warehouse, leader).routes());
         RecordedAnswers answers = new RecordedAnswers(majority);
-        new IndexApi(services, leader).routes().forEach(route -> routes.add(answers.once(route)));
-        routes.addAll(new DifferencesApi(services, leader).routes());
-        routes.addAll(new RepairApi(services, leader).routes());
-        new CatalogApi(config.address(), answers, leader).routes().forEach(route -> routes.add(answers.once(route)));
+        new IndexApi(majority, opened, () -> leader.get().claims())
+                .routes()
+                .forEach(route -> routes.add(answers.once(route)));
+        routes.addAll(new DifferencesApi(
+                        majority,
+                        opened,
+                        warehouse,
+                        publisher,
+                        () -> leader.get().admission())
+                .routes());
+        routes.addAll(new RepairApi(majority, peers, leader).routes());
+        new CatalogApi(config.address(), answers, () -> leader.get().catalog(), publisher)
+                .routes()
+                .forEach(route -> routes.add(answers.once(route)));
         TokenApi tokens = new TokenApi(majority, config.credentials().token(), leader);
         routes.addAll(tokens.routes());
         routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);
@@ -122,9 +139,9 @@ public final class CoordinatorNode implements AutoCloseable {
         return route.with(request -> {
             Publisher ofThisTerm = leader.get().publisher();
             Optional<?> answer = route.handler().apply(request);
-            services.majority().apply(new Command.NoOp());
+            majority.apply(new Command.NoOp());
             if (ofThisTerm.isClosed()) {
-                throw services.majority().notLeader();
+                throw majority.notLeader();
             }
             return answer;
         });
@@ -148,16 +165,16 @@ public final class CoordinatorNode implements AutoCloseable {
     public void close() {
         api.close();
         firstLook.close();
-        services.majority().ledger().close();
+        majority.ledger().close();
         leadership.ifPresent(Leadership::end);
-        services.transport().close();
+        transport.close();
     }
 
     private final class FromLedger implements LedgerListener {
         @Override
         public void leadershipGained(long term) {
             LOG.info("Leading in term {}", term);
-            leadership = Optional.of(Leadership.begin(started.join(), term));
+            leadership = Optional.of(started.join().begin(term));
         }
 
         @Override
@@ -186,7 +203,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private final class FromWorkers implements Receiver {
-        private final SecondOpinion secondOpinion = new SecondOpinion();
+
         private final Set<String> firstWorkers = new HashSet<>();
 
         /** Workers probe every coordinator, so those that may lead later rehearse too. The first election goes before. */
@@ -220,10 +237,10 @@ public final class CoordinatorNode implements AutoCloseable {
         @Override
         public void onMessage(String from, Object message, List<byte[]> payloads) {
             if (message instanceof Message.Probe probe) {
-                started.join().tellCoordinators(probe.from());
+                started.join().peers().tellCoordinators(probe.from());
                 noteWorker(probe.from());
                 if (probe.stranded() && leadership.isEmpty()) {
-                    started.join().tellOfStranded(probe.from());
+                    started.join().peers().tellOfStranded(probe.from());
                 }
             }
             if (message instanceof Message report) {
@@ -233,7 +250,7 @@ public final class CoordinatorNode implements AutoCloseable {
             } else if (message instanceof GateMessage.Speeds speeds) {
                 leadership.ifPresent(leader -> leader.scheduler().measuring().heard(speeds.medians()));
             } else if (message instanceof GateMessage.TryWarehouse(String leader)) {
-                secondOpinion.give(started.join(), leader);
+                started.join().secondOpinion().give(leader);
             } else if (message instanceof GateMessage.WarehouseWorks) {
                 leadership.ifPresent(leader -> leader.publisher().worksElsewhere());
             } else {

@@ -11,6 +11,8 @@ import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.commit.Recovery;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Peers;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -25,7 +27,7 @@ import reckon.raft.Member;
  *
  * @param leadership throws unless this coordinator leads
  */
-record RepairApi(Services services, Supplier<Leadership> leadership) {
+record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership) {
     record Replacement(String oldId, String newId, String address) {
         Replacement {
             if (oldId == null || newId == null || address == null) {
@@ -43,7 +45,7 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
                         "/v1/coordinators/replace", request -> Optional.of(replace(request.bodyAs(Replacement.class)))),
                 Route.post(
                         "/v1/coordinators/recover",
-                        _ -> Optional.of(await(services.majority().ledger().recover()))),
+                        _ -> Optional.of(await(majority.ledger().recover()))),
                 Route.post(
                         "/v1/coordinators/catch-up",
                         request -> Optional.of(catchUp(request.bodyAs(Recovery.Choices.class)))),
@@ -53,18 +55,18 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
     private CaughtUp catchUp(Recovery.Choices choices) {
         Publisher publisher = leadership.get().publisher();
         int learnt = publisher.recover(choices);
-        services.changes().signal();
+        majority.changes().signal();
         return new CaughtUp(learnt, publisher.shownSeries());
     }
 
     private Optional<RunStatus> makeVoid(Leadership leader, String key) {
         leader.publisher().requireUpToDate();
         while (true) {
-            Optional<Run> run = services.majority().readFresh(view -> view.run(key));
+            Optional<Run> run = majority.readFresh(view -> view.run(key));
             if (run.isEmpty() || run.get().state() == Run.State.VOID) {
                 return run.map(leader.views()::status);
             }
-            leader.publisher().makeVoid(services.majority().read(view -> receiptToVoid(run.get(), view)));
+            leader.publisher().makeVoid(majority.read(view -> receiptToVoid(run.get(), view)));
         }
     }
 
@@ -85,15 +87,15 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private Map<String, Boolean> replace(Replacement change) {
-        services.majority().apply(new Command.NoOp());
+        majority.apply(new Command.NoOp());
         Member fresh = CoordinatorConfig.member(change.newId(), Address.parse(change.address()));
-        long term = services.majority().ledger().leadingTerm();
+        long term = majority.ledger().leadingTerm();
         Map<String, Boolean> done;
         try {
-            done = await(services.majority().ledger().replace(change.oldId(), fresh));
+            done = await(majority.ledger().replace(change.oldId(), fresh));
         } catch (ReckonException e) {
             // If the leadership has passed meanwhile, the client asks the next leader.
-            services.majority().requireTerm(term);
+            majority.requireTerm(term);
             throw e;
         }
         // Workers that hear nothing now are told when they next probe.
@@ -101,7 +103,7 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
                 .get()
                 .scheduler()
                 .workers()
-                .forEach(view -> services.tellCoordinators(view.worker().address()));
+                .forEach(view -> peers.tellCoordinators(view.worker().address()));
         return done;
     }
 

@@ -11,12 +11,13 @@ import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
 import reckon.api.Route;
 import reckon.api.RunStatus;
-import reckon.coordinator.admission.Admission;
+import reckon.coordinator.admission.RunPlanner;
 import reckon.coordinator.admission.Submission;
 import reckon.coordinator.admission.Ticket;
 import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
+import reckon.coordinator.member.Majority;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.ledger.Announcement;
 import reckon.ledger.Command;
@@ -32,13 +33,16 @@ import reckon.plan.Retention;
 import reckon.plan.Trials;
 import reckon.plan.index.IndexUse;
 import reckon.warehouse.TrialOutput;
+import reckon.warehouse.Warehouse;
 
 /** Joins what the ledger, the scheduler and the publisher know of a run. */
 record RunViews(
-        Services services,
+        Majority majority,
+        Warehouse warehouse,
+        String warehouseAddress,
         Publisher publisher,
         SchedulerHost scheduler,
-        Admission admission,
+        RunPlanner planner,
         Rationed<Run, Optional<Route.Page>> details) {
     private static final int LARGE_BYTES = 64 << 10;
 
@@ -83,20 +87,20 @@ record RunViews(
         }
         String note = "recorded " + run.id();
         if (run.state() != Run.State.COMMITTED
-                || services.majority().read(view -> view.remembered(note)).isPresent()) {
+                || majority.read(view -> view.remembered(note)).isPresent()) {
             return run.state();
         }
         if (!isRecorded) {
             return Run.State.RUNNING;
         }
-        services.majority().apply(new Command.Remember(note, ""));
+        majority.apply(new Command.Remember(note, ""));
         return Run.State.COMMITTED;
     }
 
     RunStatus status(Run run, boolean isRecorded) {
         Run.State state = shownState(run, isRecorded);
         Optional<Terms.Trial> trial = Optional.ofNullable(run.terms().trial());
-        Optional<String> damage = services.majority().read(view -> RunChecks.knownDamageOf(run, view));
+        Optional<String> damage = majority.read(view -> RunChecks.knownDamageOf(run, view));
         boolean isMissing = publisher.missingRuns().contains(run) || damage.isPresent();
         Optional<SchedulerHost.Progress> progress =
                 run.state() == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
@@ -115,9 +119,9 @@ record RunViews(
                 state == run.state() ? waitingFor(run, state, progress) : awaitedRecord(run),
                 isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run, state),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
-                        ? services.warehouse().locationOf(run.key())
+                        ? warehouse.locationOf(run.key())
                         : trial.map(Terms.Trial::output)
-                                .map(shown -> TrialOutput.placeOf(shown, services.warehouseAddress(), run.id()))
+                                .map(shown -> TrialOutput.placeOf(shown, warehouseAddress, run.id()))
                                 .orElse(null),
                 Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
                 run.deadlineMillis() == 0
@@ -132,9 +136,7 @@ record RunViews(
                 run.rounds(),
                 run.logEntries(),
                 run.profile().replaces(),
-                services.majority()
-                        .read(view -> view.published().replacementOf(run.key()))
-                        .orElse(null),
+                majority.read(view -> view.published().replacementOf(run.key())).orElse(null),
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
                 run.terms().priority().text(),
@@ -144,13 +146,12 @@ record RunViews(
                         .map(ended ->
                                 Instant.ofEpochMilli(ended.expiresAtMillis()).toString())
                         .orElse(null),
-                services.majority().read(view -> view.published().indexes().skippedBy(run)),
+                majority.read(view -> view.published().indexes().skippedBy(run)),
                 Lists.join(
                         noticeOf(run.isTrial()),
-                        admission.warningsOf(run.key()),
+                        planner.warningsOf(run.key()),
                         unguarded(run),
-                        services.majority()
-                                .read(view -> RunChecks.lostClaimsOf(run, view).toList())),
+                        majority.read(view -> RunChecks.lostClaimsOf(run, view).toList())),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
     }
 
@@ -164,8 +165,8 @@ record RunViews(
                         && use.claims().isEmpty()
                         && !use.waivers().again()
                         && !run.result().drawn().isEmpty()
-                        && !services.majority()
-                                .read(view -> isAdopted(run, view.published().indexes()))
+                        && !majority.read(
+                                view -> isAdopted(run, view.published().indexes()))
                 ? List.of(
                         "This pipeline draws numbers and declares no unique index, so its next run will be refused. Say what it bills once with CREATE UNIQUE INDEX name ON your_table (your_id).")
                 : List.of();
@@ -180,8 +181,7 @@ record RunViews(
         if (run.state() != Run.State.QUEUED) {
             return Optional.empty();
         }
-        return services.majority()
-                .read(view -> view.runBefore(run))
+        return majority.read(view -> view.runBefore(run))
                 .flatMap(before ->
                         before.state() == Run.State.RUNNING ? scheduler.progress(before.id()) : progressBefore(before));
     }
@@ -190,13 +190,12 @@ record RunViews(
     private boolean wasRefused(Run run) {
         Refusal refusal =
                 new Refusal(run.key(), run.admittedAtMillis(), run.result().error());
-        return run.result().refused()
-                || services.majority().read(view -> view.refusals().contains(refusal));
+        return run.result().refused() || majority.read(view -> view.refusals().contains(refusal));
     }
 
     private String missing(Run run) {
         return "It was published, but %s or one of its files is gone or damaged. Restore it, or give the run up with `reckon retire %s --forget`."
-                .formatted(services.warehouse().locationOf(run.key()), run.key());
+                .formatted(warehouse.locationOf(run.key()), run.key());
     }
 
     private static @Nullable String errorOf(Run run, Run.State state) {
@@ -211,11 +210,9 @@ record RunViews(
 
     /** It names what holds the run before it up, if that is the warehouse or an operator. */
     private String turnOf(Run queued) {
-        String obstacle =
-                services.majority().read(view -> view.obstacleOf(queued)).orElse("a plan for what is published now");
-        return services.majority()
-                .read(view -> view.runBefore(queued))
-                .filter(_ -> !services.majority().read(LedgerView::unpublished).isEmpty())
+        String obstacle = majority.read(view -> view.obstacleOf(queued)).orElse("a plan for what is published now");
+        return majority.read(view -> view.runBefore(queued))
+                .filter(_ -> !majority.read(LedgerView::unpublished).isEmpty())
                 .flatMap(publisher::obstacleOf)
                 .map(cause -> obstacle + "; " + cause)
                 .orElse(obstacle);
@@ -281,7 +278,7 @@ record RunViews(
     }
 
     private String retirementOf(Run run) {
-        return services.majority().read(view -> Retiring.readersOf(run, view)).stream()
+        return majority.read(view -> Retiring.readersOf(run, view)).stream()
                 .findFirst()
                 .map(reader -> "run '" + reader.key() + "', which is reading its files")
                 .or(publisher::problem)

@@ -10,9 +10,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.api.RunStatus;
-import reckon.coordinator.admission.AdmittedPlan;
-import reckon.coordinator.admission.InputVersions;
 import reckon.coordinator.commit.FailedPlans;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.records.AdmittedPlan;
+import reckon.coordinator.records.InputVersions;
+import reckon.coordinator.records.RunRecords;
 import reckon.ledger.Execution;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
@@ -52,10 +54,16 @@ record ShownRun(
     private record Kept(Optional<RunAccount> account, Optional<InputRecord> input) {}
 
     /** Blocks. */
-    static ObjectNode of(Run run, RunStatus status, Services services, FailedPlans failed) {
-        Kept kept = keptOf(run, services, failed);
+    static ObjectNode of(
+            Run run,
+            RunStatus status,
+            Majority majority,
+            Warehouse warehouse,
+            String warehouseAddress,
+            FailedPlans failed) {
+        Kept kept = keptOf(run, majority, warehouse, warehouseAddress, failed);
         Optional<List<String>> covers = kept.account().map(RunAccount::covers);
-        ShownRun record = of(run, status, kept, services.warehouse());
+        ShownRun record = of(run, status, kept, warehouse);
         ObjectNode shown = ApiJson.MAPPER.valueToTree(record);
         if (run.isTrial()
                 && record.tables != null
@@ -68,10 +76,10 @@ record ShownRun(
     }
 
     /** The ledger has the plan of an open run, a trial keeps its records itself, and the warehouse has all others. */
-    private static Kept keptOf(Run run, Services services, FailedPlans failed) {
+    private static Kept keptOf(
+            Run run, Majority majority, Warehouse warehouse, String warehouseAddress, FailedPlans failed) {
         if (isKnownByItsPlan(run)) {
-            Optional<AdmittedPlan> plan = services.majority()
-                    .read(view -> view.execution(run.id()))
+            Optional<AdmittedPlan> plan = majority.read(view -> view.execution(run.id()))
                     .map(Execution::plan)
                     .or(() -> failed.of(run.id()))
                     .filter(bytes -> !run.isUnplanned() && AdmittedPlan.isOfThisRelease(bytes))
@@ -81,7 +89,7 @@ record ShownRun(
                     plan.map(open ->
                             InputRecord.of(open.request().root(), open.stages().sources(), List.of())));
         }
-        RunRecords records = new RunRecords(services, run);
+        RunRecords records = new RunRecords(warehouse, warehouseAddress, run);
         return new Kept(records.account(), records.input());
     }
 

@@ -19,6 +19,8 @@ import reckon.api.RunStatus;
 import reckon.commit.RecordedNumbers;
 import reckon.coordinator.admission.Ticket;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Ports;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
@@ -35,7 +37,11 @@ import reckon.web.Metrics;
  * @param leadership throws unless this coordinator leads
  */
 record StatusApi(
-        CoordinatorConfig config, Services services, Supplier<Leadership> leadership, BooleanSupplier warmingUp) {
+        CoordinatorConfig config,
+        Majority majority,
+        String warehouseAddress,
+        Supplier<Leadership> leadership,
+        BooleanSupplier warmingUp) {
     private static final int LISTED_RUNS = 1000;
 
     List<Route> routes() {
@@ -48,13 +54,13 @@ record StatusApi(
 
     /** Whether a request to this coordinator can be answered: it votes, and knows a leader. */
     private Route.Answer health() {
-        boolean ready = services.majority().ledger().standing().phase() == Standing.Phase.VOTING
-                && services.majority().ledger().leaderId().isPresent();
+        boolean ready = majority.ledger().standing().phase() == Standing.Phase.VOTING
+                && majority.ledger().leaderId().isPresent();
         return new Route.Answer(ready ? 200 : 503, Map.of("ready", ready));
     }
 
     private ClusterStatus.Self self() {
-        Standing standing = services.majority().ledger().standing();
+        Standing standing = majority.ledger().standing();
         return new ClusterStatus.Self(
                 config.id(),
                 config.address().toString(),
@@ -70,7 +76,7 @@ record StatusApi(
                         ? standing.detail()
                         : warmingUp.getAsBoolean() ? "warming up" : null,
                 standing.phase() == Standing.Phase.BLOCKED,
-                services.majority().otherLeader());
+                majority.otherLeader());
     }
 
     private ClusterStatus status(Leadership leader) {
@@ -78,17 +84,16 @@ record StatusApi(
         Optional<String> outdated = leader.publisher().whyOutdated();
         List<Ticket> underWay =
                 outdated.isPresent() ? List.of() : leader.admission().underWay();
-        Read read = services.majority()
-                .readFresh(view -> outdated.isPresent()
-                        ? new Read(List.of(), view.refusals(), new TreeMap<>())
-                        : new Read(view.runs(), view.refusals(), view.series()));
+        Read read = majority.readFresh(view -> outdated.isPresent()
+                ? new Read(List.of(), view.refusals(), new TreeMap<>())
+                : new Read(view.runs(), view.refusals(), view.series()));
         RecordedNumbers recorded =
                 leader.publisher().awaitNumbers(read.runs(), read.series().keySet());
         return new ClusterStatus(
-                services.majority().ledger().members().stream()
+                majority.ledger().members().stream()
                         .map(member -> new ClusterStatus.Coordinator(
                                 member.id(),
-                                CoordinatorConfig.addressOf(member).toString(),
+                                Ports.addressOf(member).toString(),
                                 member.id().equals(config.id())))
                         .toList(),
                 workers(leader.scheduler()),
@@ -112,9 +117,9 @@ record StatusApi(
     private ClusterStatus.Warehouse warehouse(Publisher publisher) {
         Optional<String> problem =
                 publisher.problem().or(() -> publisher.obstacle().map("waiting for "::concat));
-        Optional<WarehouseMark> mark = services.majority().read(LedgerView::warehouse);
+        Optional<WarehouseMark> mark = majority.read(LedgerView::warehouse);
         return new ClusterStatus.Warehouse(
-                services.warehouseAddress(),
+                warehouseAddress,
                 mark.map(WarehouseMark::warehouseId).orElse(null),
                 mark.map(WarehouseMark::epoch).orElse(0L),
                 problem.orElse(null),

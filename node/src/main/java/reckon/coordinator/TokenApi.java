@@ -12,6 +12,8 @@ import reckon.api.Membership;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.Tokens;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.RecordedAnswers;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Token;

@@ -22,7 +22,7 @@ class AmendmentsTest {
     void aLedgerThatMissedOneLearnsItBeforeItAdmitsARun() throws Exception {
         try (Keeper keeper = founding("own")) {
             keeper.bill("monday");
-            Logbook logbook = new Logbook(keeper.services.warehouse());
+            Logbook logbook = new Logbook(keeper.warehouse);
             Logbook.Entry last = logbook.read(null).last();
             var _ = logbook.amend(
                             last,

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.checks.WorkerReads;
-import reckon.coordinator.custody.Housekeeping;
+import reckon.coordinator.commit.Housekeeping;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -73,7 +73,7 @@ class CustodyOnEachStoreTest {
             assertThat(whole.files()).hasSize(1);
 
             // The step that follows a leader's entry, taken long after the recovery.
-            paused.services.warehouse().publish(run);
+            paused.warehouse.publish(run);
             assertThat(warehouse.find("night")).contains(whole);
             assertThat(warehouse.shows(run.receipt())).isTrue();
             assertThat(warehouse.receipts()).containsExactly(run.receipt(), given);
@@ -88,7 +88,7 @@ class CustodyOnEachStoreTest {
         Shelf shelf = shelf(onS3);
         Warehouse warehouse = shelf.open();
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
-                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.publisher)) {
+                Housekeeping housekeeping = new Housekeeping(keeper.majority, keeper.warehouse, keeper.publisher)) {
             keeper.bill("monday");
             keeper.bill("tuesday");
             Warehouse.Published last = warehouse.find("tuesday").orElseThrow();
@@ -129,20 +129,26 @@ class CustodyOnEachStoreTest {
             keeper.bill("monday");
             WorkerInfo worker = new WorkerInfo("w", "m", "w", 1, 1, 1 << 30, 0, "");
             RunChecks checks = new RunChecks(
-                    keeper.services,
+                    keeper.majority,
+                    keeper.warehouse,
+                    keeper.address(),
                     new WorkerReads(
                             () -> List.of(worker),
                             () -> true,
                             (_, files) -> CompletableFuture.completedFuture(
-                                    Optional.of(PublishedFile.summed(keeper.services.warehouseAddress(), files)))));
+                                    Optional.of(PublishedFile.summed(shelf.address(), files)))));
             checks.requireUnchanged(keeper.run("monday"));
             RunChecks alone = new RunChecks(
-                    keeper.services,
+                    keeper.majority,
+                    keeper.warehouse,
+                    keeper.address(),
                     new WorkerReads(() -> fail("no worker is up"), () -> false, (_, _) -> fail("no worker is up")));
             alone.requireUnchanged(keeper.run("monday"));
             var unmounted = new ReckonException(ReckonException.Kind.DATA, "The file is missing");
             new RunChecks(
-                            keeper.services,
+                            keeper.majority,
+                            keeper.warehouse,
+                            keeper.address(),
                             new WorkerReads(
                                     () -> List.of(worker),
                                     () -> true,
@@ -244,7 +250,10 @@ class CustodyOnEachStoreTest {
             Run monday = keeper.run("monday");
             Files.move(Path.of(shelf.address()), root.resolve("unmounted"));
             RunChecks checks = new RunChecks(
-                    keeper.services, new WorkerReads(List::of, () -> false, (_, _) -> fail("no worker is up")));
+                    keeper.majority,
+                    keeper.warehouse,
+                    keeper.address(),
+                    new WorkerReads(List::of, () -> false, (_, _) -> fail("no worker is up")));
 
             assertThat(keeper.problem()).contains("not mounted");
             keeper.missing.lookForFiles(List.of(monday), shelf.open());

@@ -22,7 +22,9 @@ class DeposedLeadersTokensTest {
             assertThat(keeper.problem()).isEmpty();
             keeper.majority.require(new Command.Grant(new Token("early", TokenRole.READER, known, 0, false)));
             tokens = new TokenApi(
-                    keeper.majority, "unused", () -> new Leadership(keeper.publisher, null, null, null, null));
+                    keeper.majority,
+                    "unused",
+                    () -> new Leadership(keeper.publisher, null, null, null, null, null, null, null));
             assertThat(tokens.holderOf(known)).isPresent();
             assertThat(tokens.holderOf(newer)).isEmpty();
         }

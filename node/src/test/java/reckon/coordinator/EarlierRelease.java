@@ -3,7 +3,9 @@ package reckon.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
-import reckon.coordinator.admission.AdmittedPlan;
+import reckon.coordinator.member.Changes;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.records.AdmittedPlan;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.Witness;
@@ -25,7 +27,7 @@ public final class EarlierRelease implements LedgerListener {
             Keeper.await(
                     () -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
                             && listener.term > 0);
-            Majority majority = new Majority(config.id(), ledger, true);
+            Majority majority = new Majority(config.id(), ledger, true, new Changes());
             String id = majority.read(view -> view.run(key)).orElseThrow().id();
             Execution last = majority.read(view -> view.execution(id)).orElseThrow();
             byte[] plan = new StoredFormat(2)

@@ -19,9 +19,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import reckon.commit.Recovery;
+import reckon.coordinator.commit.CommitHost;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.custody.MissingRuns;
+import reckon.coordinator.member.Changes;
+import reckon.coordinator.member.Majority;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -46,13 +49,14 @@ public final class Keeper implements AutoCloseable {
             + 1_500 * Integer.getInteger("reckon.fork", 0)
             + ThreadLocalRandom.current().nextInt(500));
 
-    public final Services services;
+    public final Warehouse warehouse;
     public final Majority majority;
     public final MissingRuns missing;
     public final Publisher publisher;
     public final BlockingCustody custody;
     public final long term;
     private final Shelf shelf;
+    private final Path folder;
 
     private Keeper(Path folder, Shelf shelf, boolean isNew) throws Exception {
         this.shelf = shelf;
@@ -91,11 +95,21 @@ public final class Keeper implements AutoCloseable {
             ledger.recover().join();
         }
         term = led.get(30, TimeUnit.SECONDS);
-        majority = new Majority("alone", ledger, true);
-        services = new Services(majority, null, null, shelf.open(), shelf.address(), folder, null, new Changes());
-        publisher = new Publisher(services, term);
+        majority = new Majority("alone", ledger, true, new Changes());
+        warehouse = shelf.open();
+        this.folder = folder;
+        publisher = newPublisher();
         missing = publisher.missingRuns();
         custody = new BlockingCustody(publisher);
+    }
+
+    public Publisher newPublisher() {
+        return new Publisher(
+                majority, warehouse, new CommitHost(majority, warehouse, address(), folder, () -> {}, term));
+    }
+
+    String address() {
+        return shelf.address();
     }
 
     public static Keeper founding(Path folder, Path warehouse) throws Exception {
@@ -168,7 +182,7 @@ public final class Keeper implements AutoCloseable {
 
     public void retire(String key) {
         majority.require(new Command.Retire(key, true));
-        new Retiring(majority, services.warehouse(), publisher).perform(run(key));
+        new Retiring(majority, warehouse, publisher).perform(run(key));
     }
 
     public Run run(String key) {

@@ -74,7 +74,7 @@ class OldManifestsTest {
             assertThat(keeper.missing.contains(keeper.run("night"))).isTrue();
 
             Files.writeString(manifest, sound);
-            keeper.missing.lookAgain(List.of(keeper.run("night")), keeper.services.warehouse());
+            keeper.missing.lookAgain(List.of(keeper.run("night")), keeper.warehouse);
             assertThat(keeper.missing.contains(keeper.run("night"))).isFalse();
         }
     }

@@ -57,7 +57,7 @@ class RemadeClaimsTest {
         }
 
         try (Keeper restored = Keeper.resuming(root.resolve("backup"), shelf);
-                Publisher publisher = new Publisher(restored.services, restored.term)) {
+                Publisher publisher = restored.newPublisher()) {
             publisher.start();
             Keeper.await(() -> restored.run("night").state() == Run.State.PUBLISHED
                     || publisher.problem().isPresent());
@@ -75,7 +75,7 @@ class RemadeClaimsTest {
         Shelf shelf = onS3 ? new Shelf.Bucket() : new Shelf.Folder(root.resolve("warehouse"));
         Publication first;
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
-                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+                Publisher publisher = keeper.newPublisher()) {
             first = commitAndLose(keeper, shelf);
             String id = first.receipt().runId();
             keeper.majority.require(new Command.MakeAgain(id, keeper.term, 0));

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.coordinator.commit.Housekeeping;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
-import reckon.coordinator.custody.Housekeeping;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -181,7 +181,7 @@ class RestoresTest {
     @Test
     void theTablesOfARetiredRunGoAgainIfTheyComeBackWithoutTheirManifest() throws Exception {
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), folder());
-                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.publisher)) {
+                Housekeeping housekeeping = new Housekeeping(keeper.majority, keeper.warehouse, keeper.publisher)) {
             keeper.bill("monday");
             keeper.retire("monday");
             folder().write(
@@ -215,7 +215,7 @@ class RestoresTest {
     @Test
     void aVisibleRunThatHasLostItsClaimsIsPublished() throws Exception {
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), folder());
-                Publisher successor = new Publisher(keeper.services, keeper.term)) {
+                Publisher successor = keeper.newPublisher()) {
             Publication night = commit(keeper, folder(), "night", 1_000);
             assertThat(keeper.custody.enter(night)).isTrue();
             folder().open().publish(night);
@@ -231,7 +231,7 @@ class RestoresTest {
     void onS3ALateWriteFindsThePlaceOfARunThatIsMadeAgainTaken() throws Exception {
         Shelf.Bucket shelf = new Shelf.Bucket();
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
-                Publisher successor = new Publisher(keeper.services, keeper.term)) {
+                Publisher successor = keeper.newPublisher()) {
             shelf.delete(
                     commit(keeper, shelf, "night", 1_000).files().getFirst().location());
             successor.start();
@@ -259,7 +259,7 @@ class RestoresTest {
     void aCommittedReaderThatLacksOnlyRoomHoldsUpNoRetirement() throws Exception {
         Shelf shelf = new RoomForOneRun(folder());
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
-                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+                Publisher publisher = keeper.newPublisher()) {
             publish(keeper, commit(keeper, shelf, "monday", 1_000));
             admit(
                     keeper,
@@ -269,7 +269,7 @@ class RestoresTest {
                             true, List.of("bills"), List.of("*/bills/*.parquet"), null, null, PROFILE.indexes()));
             commitAdmitted(keeper, shelf, "tuesday");
             keeper.majority.require(new Command.Retire("monday", true));
-            Retiring retiring = new Retiring(keeper.majority, keeper.services.warehouse(), publisher);
+            Retiring retiring = new Retiring(keeper.majority, keeper.warehouse, publisher);
             assertThat(keeper.majority.read(retiring::due)).isEmpty();
 
             publisher.start();

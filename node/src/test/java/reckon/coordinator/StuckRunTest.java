@@ -90,7 +90,7 @@ class StuckRunTest {
     }
 
     private static void publishUntilVisible(Keeper keeper, String key) {
-        try (Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+        try (Publisher publisher = keeper.newPublisher()) {
             publisher.start();
             Keeper.await(() -> keeper.run(key).state() == Run.State.PUBLISHED);
         }

@@ -82,7 +82,7 @@ class VoidRunTest {
     void numbersThatAnEarlierReleaseHadInItsEntryOrItsLedgerStayUsed(boolean inEntry) throws Exception {
         try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf(false))) {
             Publication old = entered(keeper, "old");
-            Logbook logbook = new Logbook(keeper.services.warehouse());
+            Logbook logbook = new Logbook(keeper.warehouse);
             if (inEntry) {
                 var _ = logbook.append(logbook.read(null).last(), old.receipt().seriesEnds(), old);
             } else {
@@ -99,7 +99,7 @@ class VoidRunTest {
     }
 
     private static void awaitVoid(Keeper keeper, String key) {
-        try (Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+        try (Publisher publisher = keeper.newPublisher()) {
             publisher.start();
             Keeper.await(() -> keeper.run(key).state() == Run.State.VOID);
         }

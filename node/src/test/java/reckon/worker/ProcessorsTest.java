@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reckon.coordinator.planning.ClusterPlanning;
+import reckon.coordinator.running.ClusterShape;
 import reckon.protocol.WorkerInfo;
 
 class ProcessorsTest {
@@ -28,6 +28,6 @@ class ProcessorsTest {
                         .map(processors ->
                                 new WorkerInfo("", machine, "", slotsEach, 1, processors, 1 << 30, 0, "", null)))
                 .toList();
-        assertThat(ClusterPlanning.clusterOf(workers).slots()).isEqualTo(2 * slotsOfMachine);
+        assertThat(ClusterShape.of(workers).slots()).isEqualTo(2 * slotsOfMachine);
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import reckon.coordinator.admission.Inquest;
+import reckon.coordinator.records.Inquest;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.Run;

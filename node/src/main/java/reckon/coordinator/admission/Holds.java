@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.commit.RecoveryNeeded;
-import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Absence;
+import reckon.coordinator.member.Majority;
 import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
-import reckon.input.site.SpreadSite;
 import reckon.input.store.StoreRefusal;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
@@ -22,13 +22,8 @@ import reckon.schedule.Standstill;
  * What keeps a run from being planned and says nothing of it: absent workers, copies of input on absent machines, and a
  * store that throttles or does not answer. The run waits for those until its deadline, as it would once it has started.
  */
-public record Holds(Services services, Publisher publisher, SchedulerHost scheduler) {
+public record Holds(Majority majority, String warehouseAddress, Publisher publisher, SchedulerHost scheduler) {
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
-
-    /** The cause of a failure for which it is enough to wait. */
-    public static final class Absence extends Exception {
-        private static final long serialVersionUID = 1;
-    }
 
     /** Blocks. A repeat does not wait, since its key's run goes on without it. */
     <T> T outlast(Ticket ticket, Supplier<T> planning) {
@@ -43,19 +38,18 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
                 if (!(mayHavePassed
                                 || isHeld(submission.request(), e)
                                 || isStoreAway(e, submission.deadlineMillis() != 0))
-                        || services.majority()
-                                .read(view -> view.unfailedRun(submission.key()))
+                        || majority.read(view -> view.unfailedRun(submission.key()))
                                 .isPresent()) {
                     throw e;
                 }
                 ticket.holdFor("another try: " + e.getMessage());
             }
-            var _ = services.changes().await(BETWEEN_TRIES, () -> publisher.isClosed() || ticket.isCancelled());
+            var _ = majority.changes().await(BETWEEN_TRIES, () -> publisher.isClosed() || ticket.isCancelled());
             if (publisher.isClosed()) {
-                throw services.majority().notLeader();
+                throw majority.notLeader();
             }
             ticket.whyUnwanted(Instant.now()).ifPresent(cause -> {
-                throw new ReckonException(ReckonException.Kind.DATA, cause);
+                throw cause;
             });
             if (new Standstill(
                             submission.deadlineMillis() != 0, submission.time().toEpochMilli())
@@ -66,7 +60,7 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
     }
 
     /** A run that is in the ledger also waits for a store that cannot be reached, and a warehouse that fails. */
-    public boolean isHeldAtItsTurn(PipelineRequest request, RuntimeException failure) {
+    boolean isHeldAtItsTurn(PipelineRequest request, RuntimeException failure) {
         return isHeld(request, failure)
                 || ReckonException.isOutage(failure)
                 || publisher.problem().isPresent();
@@ -79,8 +73,7 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
     private boolean isStoreAway(ReckonException failure, boolean hasDeadline) {
         if (ReckonException.isOutage(failure)) {
             return hasDeadline
-                    || (S3Address.matches(services.warehouseAddress())
-                            && publisher.mark().isPresent());
+                    || (S3Address.matches(warehouseAddress) && publisher.mark().isPresent());
         }
         return hasDeadline
                 && failure.kind() != ReckonException.Kind.USAGE
@@ -89,17 +82,10 @@ public record Holds(Services services, Publisher publisher, SchedulerHost schedu
     }
 
     private boolean isHeld(PipelineRequest request, RuntimeException failure) {
-        return willPass(failure)
+        return Absence.willPass(failure)
                 || (request.inputOnWorkers()
                         && causesOf(failure).anyMatch(NoSuchFileException.class::isInstance)
-                        && new KnownMachines(services.majority(), scheduler).isOneAway());
-    }
-
-    public static boolean willPass(RuntimeException failure) {
-        return causesOf(failure)
-                .anyMatch(cause -> cause instanceof Absence
-                        || cause instanceof SpreadSite.Silence
-                        || (cause instanceof ReckonException known && known.kind() == ReckonException.Kind.THROTTLED));
+                        && new KnownMachines(majority, scheduler).isOneAway());
     }
 
     static Stream<Throwable> causesOf(Throwable failure) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import reckon.coordinator.member.Absence;
 import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.PinnedCopies;
@@ -71,7 +72,7 @@ public final class PinnedInput {
     void requireHoldersAmong(Set<String> machines) {
         for (Source.PinnedFile file : files.values()) {
             if (!file.holders().isEmpty() && Collections.disjoint(file.holders(), machines)) {
-                throw new ReckonException(ReckonException.Kind.DATA, file.withoutHolder(), new Holds.Absence());
+                throw new ReckonException(ReckonException.Kind.DATA, file.withoutHolder(), new Absence());
             }
         }
     }

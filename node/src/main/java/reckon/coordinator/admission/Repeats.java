@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import reckon.coordinator.Majority;
-import reckon.coordinator.Services;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.planning.EarlierInput;
 import reckon.coordinator.planning.StrayCorrections;
+import reckon.coordinator.records.AdmittedPlan;
+import reckon.coordinator.records.InputVersions;
 import reckon.iceberg.catalog.Definitions;
 import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.Execution;
@@ -27,13 +29,14 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.s3.S3Address;
+import reckon.warehouse.Warehouse;
 
 /** Compares a submission's files with those of its key's run. Its methods block. */
-record Repeats(Services services, InputVersions versions, Billing billing) {
+record Repeats(Majority majority, Warehouse warehouse, InputVersions versions, Billing billing) {
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
     RunProfile profileOf(Submission submission) {
-        PublishedRuns published = services.majority().read(LedgerView::published);
+        PublishedRuns published = majority.read(LedgerView::published);
         RunProfile profile = billing.profile(published
                 .find(submission.key())
                 .filter(run -> run.profile().night() == null)
@@ -54,8 +57,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .distinct()
                 .map(globs -> Lists.map(globs, PublishedPath::new));
         return Stream.concat(
-                        pipelines,
-                        new Definitions(services.warehouse()).paths().stream().map(List::of))
+                        pipelines, new Definitions(warehouse).paths().stream().map(List::of))
                 .toList();
     }
 
@@ -65,7 +67,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .limit(1)
                 .filter(run -> !run.profile().recorded()
                         && published.replacementOf(run.key()).isEmpty())
-                .flatMap(run -> services.warehouse().find(run.key()).stream())
+                .flatMap(run -> warehouse.find(run.key()).stream())
                 .filter(found -> !found.files().isEmpty())
                 .flatMap(found -> Replacements.unlessTablesFit(
                         found.receipt().key(),
@@ -80,12 +82,11 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
 
     /** The ledger would refuse it too, but it compares digests, and cannot name a file. */
     void refuseOtherFiles(Submission submission, RunProfile asked) {
-        services.majority()
-                .read(view -> view.unfailedRun(submission.key()))
+        majority.read(view -> view.unfailedRun(submission.key()))
                 .filter(run -> run.retention() == Retention.KEPT && differsOnlyInItsDigest(run.profile(), asked))
                 .flatMap(run -> inputOf(run)
                         .flatMap(first -> OtherFiles.between(first, billing.files()))
-                        .filter(_ -> SameRequest.repeatsItsRun(services, submission)))
+                        .filter(_ -> new SameRequest(majority, warehouse.records()).repeatsItsRun(submission)))
                 .ifPresent(difference -> {
                     throw Majority.asMistake(Refused.otherInput(submission.key(), difference, asked));
                 });
@@ -102,8 +103,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
     private Optional<InputRecord> inputOf(Run run) {
         return run.state().isCommitted()
                 ? EarlierInput.ifKept(versions.records(), run)
-                : services.majority()
-                        .read(view -> view.execution(run.id()))
+                : majority.read(view -> view.execution(run.id()))
                         .map(Execution::plan)
                         .filter(AdmittedPlan::isOfThisRelease)
                         .map(bytes -> InputRecord.of(
@@ -133,9 +133,9 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         // Otherwise only the bytes that the run has read can tell, and it has their hashes once it has ended.
         while (run.state().isUndecided() && !untouched) {
             if (deposed.getAsBoolean()) {
-                throw services.majority().notLeader();
+                throw majority.notLeader();
             }
-            services.changes().await(LOOK_AGAIN, () -> !latest(found).state().isUndecided());
+            majority.changes().await(LOOK_AGAIN, () -> !latest(found).state().isUndecided());
             run = latest(found);
         }
         if (run.state().isCommitted() && run.profile().night() == null) {
@@ -192,14 +192,11 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
     }
 
     private Run latest(Run run) {
-        return services.majority()
-                .read(view -> view.runById(run.id()))
-                .orElseThrow(() -> services.majority().notLeader());
+        return majority.read(view -> view.runById(run.id())).orElseThrow(() -> majority.notLeader());
     }
 
     private Optional<AdmittedPlan> openPlanOf(Run run) {
-        return services.majority()
-                .read(view -> view.execution(run.id()))
+        return majority.read(view -> view.execution(run.id()))
                 .filter(_ -> run.state().isUndecided())
                 .map(execution -> AdmittedPlan.decode(execution.plan()));
     }

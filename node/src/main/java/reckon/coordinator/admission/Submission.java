@@ -5,16 +5,22 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
+import reckon.coordinator.records.AdmittedPlan;
+import reckon.coordinator.records.Unplanned;
+import reckon.input.catalog.AdmittedListing;
 import reckon.ledger.Command;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.ledger.Terms;
 import reckon.net.Sha256;
 import reckon.plan.Comparisons;
+import reckon.plan.Json;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.RunProfile;
@@ -32,6 +38,9 @@ import reckon.warehouse.Warehouse;
  */
 public record Submission(String key, PipelineRequest request, Instant time, long deadlineMillis) {
     private static final int TRIAL_KEY_DIGITS = 12;
+    private static final String ANYTHING = "*/*/*.parquet";
+    /** No run has this id, so the ledger never takes the plan for current. */
+    private static final List<String> SEEN = List.of("");
 
     static Submission of(String key, PipelineRequest request, Instant now) {
         return new Submission(key, request, now, millisOf(request.deadline()));
@@ -89,6 +98,25 @@ public record Submission(String key, PipelineRequest request, Instant time, long
                         .encode(),
                 profile,
                 published.seenBy(profile, read));
+    }
+
+    /**
+     * The command for it as an {@link Unplanned} run.
+     *
+     * @param named the paths that it is known to read
+     */
+    Command.Admit unplanned(List<String> named, @Nullable AdmittedListing listing) {
+        List<String> reads = Stream.concat(named.stream(), Stream.of(ANYTHING)).toList();
+        return new Command.Admit(
+                key,
+                Sha256.of(Json.TEXT.writeValueAsString(
+                        List.of(request.sql(), request.variables(), request.timeZone(), request.root()))),
+                request.sql().toLowerCase(Locale.ROOT).contains("next_number"),
+                time.toEpochMilli(),
+                deadlineMillis,
+                new Unplanned(request, listing).encode(),
+                new RunProfile(false, List.of(), reads, request.replaces()),
+                SEEN);
     }
 
     Terms terms() {

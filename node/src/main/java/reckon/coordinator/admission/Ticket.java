@@ -4,15 +4,20 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import reckon.coordinator.Laps;
+import reckon.coordinator.member.Laps;
 import reckon.ledger.Announcement;
 import reckon.ledger.LedgerState;
+import reckon.plan.ReckonException;
 
 /** A submission that is not in the ledger yet. Cancelling it and recording it exclude each other. */
 public final class Ticket {
     /** A plan that is ready by then reaches the ledger even if late, so that its run can say what it waited for. */
     private static final Duration LEAST_TIME_TO_PLAN = Duration.ofSeconds(3);
+
+    /** The cause of the failure of a submission that was cancelled, or has failed before. */
+    public static final class Ended extends Exception {
+        private static final long serialVersionUID = 1;
+    }
 
     /** Equal for the repeats of one submission. */
     public final String id;
@@ -23,9 +28,6 @@ public final class Ticket {
 
     final Laps laps = new Laps();
 
-    /** Of the run whose time and snapshots its plan has. */
-    volatile @Nullable String repeatedRunId;
-
     private volatile boolean cancelled;
     private volatile String hold = "";
     private volatile String waitingFor = "its plan, which needs workers and its input";
@@ -34,6 +36,10 @@ public final class Ticket {
         this.submitter = submitter;
         this.id = id;
         this.submission = submission;
+    }
+
+    static ReckonException ended(String why) {
+        return new ReckonException(ReckonException.Kind.DATA, why, new Ended());
     }
 
     void waitFor(String what) {
@@ -60,15 +66,17 @@ public final class Ticket {
     }
 
     /** Why it is not worth planning any further. */
-    Optional<String> whyUnwanted(Instant now) {
+    Optional<ReckonException> whyUnwanted(Instant now) {
         if (cancelled) {
-            return Optional.of(LedgerState.CANCELLED);
+            return Optional.of(ended(LedgerState.CANCELLED));
         }
         Instant deadline = Instant.ofEpochMilli(submission.deadlineMillis());
         return submission.deadlineMillis() != 0
                         && now.isAfter(deadline)
                         && now.isAfter(submission.time().plus(LEAST_TIME_TO_PLAN))
-                ? Optional.of("The deadline " + deadline + " passed while the run was planned" + hold)
+                ? Optional.of(new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "The deadline " + deadline + " passed while the run was planned" + hold))
                 : Optional.empty();
     }
 

@@ -3,8 +3,7 @@ package reckon.coordinator.admission;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import reckon.api.PipelineRequest;
-import reckon.coordinator.Majority;
-import reckon.coordinator.Services;
+import reckon.coordinator.member.Majority;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Reply;
@@ -14,21 +13,19 @@ import reckon.plan.Retention;
 import reckon.plan.night.Night;
 
 /** Answers the repeat of a published run that no longer binds, since the runs which it read are retired or have other columns. */
-final class UnboundRepeats {
-    private UnboundRepeats() {}
+record UnboundRepeats(Majority majority, SameRequest same) {
 
     /** Empty for any other submission, and while input files are missing, which may come back. It blocks. */
-    static Optional<Run> repeatedBy(Submission submission, Throwable failure, Services services) {
+    Optional<Run> repeatedBy(Submission submission, Throwable failure) {
         boolean lacksFiles = Holds.causesOf(failure).anyMatch(NoSuchFileException.class::isInstance);
-        PublishedRuns published = services.majority().readFresh(LedgerView::published);
-        Run run = services.majority()
-                .read(view -> view.run(submission.key()))
+        PublishedRuns published = majority.readFresh(LedgerView::published);
+        Run run = majority.read(view -> view.run(submission.key()))
                 .filter(Run::hasTables)
                 .filter(found ->
                         found.profile().paths().stream().anyMatch(path -> !lacksFiles || isGone(path, published)))
                 .orElse(null);
         Night night = run == null ? null : run.profile().night();
-        if (run == null || night == null || !SameRequest.repeatsItsRun(services, submission)) {
+        if (run == null || night == null || !same.repeatsItsRun(submission)) {
             return Optional.empty();
         }
         PipelineRequest request = submission.request();

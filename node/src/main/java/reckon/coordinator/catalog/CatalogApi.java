@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.Https;
 import reckon.api.Request;
 import reckon.api.Route;
-import reckon.coordinator.Leadership;
-import reckon.coordinator.RecordedAnswers;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.RecordedAnswers;
 import reckon.iceberg.catalog.NamespaceStatus;
 import reckon.iceberg.catalog.RestCatalog;
 import reckon.net.Address;
@@ -23,7 +23,8 @@ import reckon.plan.ReckonException;
  *
  * @param leadership throws unless this coordinator leads
  */
-public record CatalogApi(Address address, RecordedAnswers answers, Supplier<Leadership> leadership) {
+public record CatalogApi(
+        Address address, RecordedAnswers answers, Supplier<CatalogHost> catalog, Supplier<Publisher> publisher) {
     private static final String ROOT = "/iceberg";
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(10);
     private static final int UNAVAILABLE = 503;
@@ -50,7 +51,7 @@ public record CatalogApi(Address address, RecordedAnswers answers, Supplier<Lead
     }
 
     private CatalogHost host() {
-        return leadership.get().catalog();
+        return catalog.get();
     }
 
     private String uri() {
@@ -61,7 +62,7 @@ public record CatalogApi(Address address, RecordedAnswers answers, Supplier<Lead
         String pattern = Optional.ofNullable(request.bodyAs(Creation.class).pattern())
                 .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `pattern`"));
         host().namespaces().create(request.argument(), pattern);
-        leadership.get().publisher().writeEmptyEntry();
+        publisher.get().writeEmptyEntry();
         return host().refresh().stream()
                 .filter(namespace -> namespace.name().equals(request.argument()))
                 .findFirst()

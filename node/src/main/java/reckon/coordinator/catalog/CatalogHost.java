@@ -10,10 +10,9 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
-import reckon.coordinator.Majority;
-import reckon.coordinator.Services;
-import reckon.coordinator.Threads;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Threads;
 import reckon.coordinator.planning.StrayCorrections;
 import reckon.iceberg.catalog.Ledger;
 import reckon.iceberg.catalog.NamespaceStatus;
@@ -24,6 +23,7 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
+import reckon.warehouse.Warehouse;
 
 /**
  * The Iceberg catalog for one term. A thread of its own follows the ledger, so that each run gets its snapshot and
@@ -33,21 +33,27 @@ public final class CatalogHost implements Ledger {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogHost.class);
     private static final Duration RETRY = Duration.ofSeconds(30);
 
-    private final Services services;
+    private final Majority majority;
+    private final Warehouse warehouse;
+    private final String warehouseAddress;
     private final Publisher publisher;
     private final long term;
     private final Namespaces namespaces;
     private volatile List<NamespaceStatus> lastKnown = List.of();
 
-    private CatalogHost(Services services, Publisher publisher, long term) {
-        this.services = services;
+    private CatalogHost(
+            Majority majority, Warehouse warehouse, String warehouseAddress, Publisher publisher, long term) {
+        this.majority = majority;
+        this.warehouse = warehouse;
+        this.warehouseAddress = warehouseAddress;
         this.publisher = publisher;
         this.term = term;
-        namespaces = new Namespaces(services.warehouse(), services.warehouseAddress(), this);
+        namespaces = new Namespaces(warehouse, warehouseAddress, this);
     }
 
-    public static CatalogHost start(Services services, Publisher publisher, long term) {
-        CatalogHost host = new CatalogHost(services, publisher, term);
+    public static CatalogHost start(
+            Majority majority, Warehouse warehouse, String warehouseAddress, Publisher publisher, long term) {
+        CatalogHost host = new CatalogHost(majority, warehouse, warehouseAddress, publisher, term);
         Threads.keepUp("catalog", host::follow);
         return host;
     }
@@ -59,7 +65,7 @@ public final class CatalogHost implements Ledger {
     /** Fails while the warehouse is away, which would else pass for one without namespaces. */
     RestCatalog rest() {
         publisher.requireInStep();
-        return new RestCatalog(namespaces, services.warehouseAddress());
+        return new RestCatalog(namespaces, warehouseAddress);
     }
 
     /** Never blocks. */
@@ -79,8 +85,8 @@ public final class CatalogHost implements Ledger {
         publisher.requireInStep();
         // A client may hear that its run is published a moment before the ledger has noted it.
         publisher.awaitFirstPass();
-        var _ = services.changes().await(Majority.TIMEOUT, () -> publisher.isClosed() || hasNotedAllVisible());
-        services.majority().requireTerm(term);
+        var _ = majority.changes().await(Majority.TIMEOUT, () -> publisher.isClosed() || hasNotedAllVisible());
+        majority.requireTerm(term);
         PublishedRuns runs = published().only(run -> run.state() == Run.State.PUBLISHED);
         new StrayCorrections(runs).requireNoneUnder(List.of(path), null);
         SequencedMap<String, String> shown = new LinkedHashMap<>();
@@ -89,7 +95,7 @@ public final class CatalogHost implements Ledger {
     }
 
     private boolean hasNotedAllVisible() {
-        return services.majority().read(LedgerView::unpublished).stream()
+        return majority.read(LedgerView::unpublished).stream()
                 .allMatch(
                         run -> publisher.visibleAtMillis(run.receipt().runId()).isEmpty());
     }
@@ -99,11 +105,11 @@ public final class CatalogHost implements Ledger {
         if (!publisher.verify()) {
             publisher.requireInStep();
         }
-        services.majority().requireTerm(term);
+        majority.requireTerm(term);
     }
 
     private PublishedRuns published() {
-        return services.majority().read(LedgerView::published);
+        return majority.read(LedgerView::published);
     }
 
     private static Set<String> keptOf(PublishedRuns runs) {
@@ -119,7 +125,7 @@ public final class CatalogHost implements Ledger {
             if (isInStep && !hasNone && !served.equals(Optional.of(keptOf(runs)))) {
                 served = tryToServe() ? Optional.of(keptOf(runs)) : Optional.empty();
             }
-            var _ = services.changes()
+            var _ = majority.changes()
                     .await(
                             RETRY,
                             () -> publisher.isClosed()

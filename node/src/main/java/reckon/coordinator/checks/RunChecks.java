@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reckon.coordinator.Services;
+import reckon.coordinator.member.Majority;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
@@ -26,14 +26,18 @@ import reckon.warehouse.Warehouse;
 
 /** Compares published runs with their manifests, and keeps the outcome in the ledger. Safe for any thread; it blocks. */
 public final class RunChecks {
-    private final Services services;
+    private final Majority majority;
     private final Warehouse warehouse;
+    private final String warehouseAddress;
+
     private final WorkerReads reads;
     private final SharedReads shared = new SharedReads(4, Duration.ofMinutes(5));
 
-    public RunChecks(Services services, WorkerReads reads) {
-        this.services = services;
-        warehouse = services.warehouse();
+    public RunChecks(Majority majority, Warehouse warehouse, String warehouseAddress, WorkerReads reads) {
+        this.majority = majority;
+        this.warehouse = warehouse;
+        this.warehouseAddress = warehouseAddress;
+
         this.reads = reads;
     }
 
@@ -69,7 +73,7 @@ public final class RunChecks {
     private List<OutputFile> summedAnyhow(List<PublishedFile> files, Runnable headway) {
         return reads.isAnyoneUp().getAsBoolean()
                 ? summed(files, headway, _ -> true)
-                : WorkerReads.onThisNode(services.warehouseAddress(), files, headway);
+                : WorkerReads.onThisNode(warehouseAddress, files, headway);
     }
 
     /** @param isDoubted the workers' failures after which the leader reads, as they may lack the mount */
@@ -80,7 +84,7 @@ public final class RunChecks {
             if (!isDoubted.test(e)) {
                 throw e;
             }
-            return WorkerReads.onThisNode(services.warehouseAddress(), files, headway);
+            return WorkerReads.onThisNode(warehouseAddress, files, headway);
         }
     }
 
@@ -88,8 +92,7 @@ public final class RunChecks {
     private void note(Run run, String damage) {
         RunCheck last = lastCheckOf(run).orElse(new RunCheck(run.id(), 0, "", ""));
         if (!last.damage().equals(damage)) {
-            services.majority()
-                    .apply(new Command.Check(new RunCheck(run.id(), last.atMillis(), damage, last.lostClaims())));
+            majority.apply(new Command.Check(new RunCheck(run.id(), last.atMillis(), damage, last.lostClaims())));
         }
     }
 
@@ -115,7 +118,7 @@ public final class RunChecks {
                 .findFirst()
                 .orElse("");
         RunCheck check = new RunCheck(run.id(), System.currentTimeMillis(), damage, lostClaims);
-        services.majority().apply(new Command.Check(check));
+        majority.apply(new Command.Check(check));
         return check;
     }
 
@@ -162,7 +165,7 @@ public final class RunChecks {
             if (!new Logbook(warehouse).isThere()) {
                 throw new ReckonException(
                         ReckonException.Kind.DATA,
-                        "The warehouse %s is empty or not mounted.".formatted(services.warehouseAddress()),
+                        "The warehouse %s is empty or not mounted.".formatted(warehouseAddress),
                         e);
             }
             return e.getMessage();
@@ -170,11 +173,11 @@ public final class RunChecks {
     }
 
     private List<Claims> claimsOf(Run run) {
-        return services.majority().read(view -> view.published().indexes().heldBy(run));
+        return majority.read(view -> view.published().indexes().heldBy(run));
     }
 
     private Optional<RunCheck> lastCheckOf(Run run) {
-        return services.majority().read(view -> view.checkOf(run.id()));
+        return majority.read(view -> view.checkOf(run.id()));
     }
 
     /** What the last check found wrong with the run's tables. */

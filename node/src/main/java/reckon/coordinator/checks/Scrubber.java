@@ -11,9 +11,9 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
-import reckon.coordinator.Services;
-import reckon.coordinator.Threads;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Threads;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.ledger.RunCheck;
@@ -46,7 +46,7 @@ public final class Scrubber {
     private static final int RESTS_A_WAVE = 9;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
-    private final Services services;
+    private final Majority majority;
     private final Publisher publisher;
     private final RunChecks checks;
     private final BooleanSupplier isAdmitting;
@@ -63,12 +63,12 @@ public final class Scrubber {
     private long waveNanos = busyNanos;
 
     public Scrubber(
-            Services services,
+            Majority majority,
             Publisher publisher,
             RunChecks checks,
             BooleanSupplier isAdmitting,
             BooleanSupplier hasWorkers) {
-        this.services = services;
+        this.majority = majority;
         this.publisher = publisher;
         this.checks = checks;
         this.isAdmitting = isAdmitting;
@@ -80,11 +80,9 @@ public final class Scrubber {
             while (!publisher.isClosed()) {
                 try {
                     awaitTurn();
-                    restored()
-                            .or(() -> services.majority().read(this::mostDue))
-                            .ifPresentOrElse(this::check, this::pause);
+                    restored().or(() -> majority.read(this::mostDue)).ifPresentOrElse(this::check, this::pause);
                 } catch (NotLeaderException e) {
-                    var _ = services.changes().await(LOOK_AGAIN, publisher::isClosed);
+                    var _ = majority.changes().await(LOOK_AGAIN, publisher::isClosed);
                 }
             }
         });
@@ -96,10 +94,9 @@ public final class Scrubber {
         if (startNanos - nextLookNanos < 0) {
             return Optional.empty();
         }
-        List<Run> runs = services.majority()
-                .read(view -> Lists.filter(
-                        view.published().all(),
-                        run -> RunChecks.knownDamageOf(run, view).isPresent()));
+        List<Run> runs = majority.read(view -> Lists.filter(
+                view.published().all(),
+                run -> RunChecks.knownDamageOf(run, view).isPresent()));
         damaged.keySet().retainAll(Lists.map(runs, Run::id));
         for (Run run : runs) {
             List<Optional<FileVersion>> versions = checks.versionsOf(run);
@@ -145,7 +142,7 @@ public final class Scrubber {
     private void awaitTurn() {
         Duration wave = Duration.ofNanos(System.nanoTime() - waveNanos);
         if (isOutOfPatience()) {
-            var _ = services.changes()
+            var _ = majority.changes()
                     .await(Collections.min(List.of(wave.multipliedBy(RESTS_A_WAVE), PATIENCE)), publisher::isClosed);
         }
         while (!publisher.isClosed()) {
@@ -168,13 +165,13 @@ public final class Scrubber {
             }
             pause();
         }
-        throw services.majority().notLeader();
+        throw majority.notLeader();
     }
 
     /** It ends early if work begins or ends. */
     private void pause() {
         boolean wasBusy = isBusy();
-        if (services.changes().await(LOOK_AGAIN, () -> publisher.isClosed() || isBusy() != wasBusy)) {
+        if (majority.changes().await(LOOK_AGAIN, () -> publisher.isClosed() || isBusy() != wasBusy)) {
             busyNanos = System.nanoTime();
         }
         waveNanos = System.nanoTime();
@@ -190,9 +187,8 @@ public final class Scrubber {
 
     private boolean hasRuns() {
         return isAdmitting.getAsBoolean()
-                || services.majority()
-                        .read(view -> !view.undecided().isEmpty()
-                                || !view.unpublished().isEmpty());
+                || majority.read(view ->
+                        !view.undecided().isEmpty() || !view.unpublished().isEmpty());
     }
 
     private boolean canRead() {

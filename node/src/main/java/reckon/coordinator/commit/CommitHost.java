@@ -1,5 +1,6 @@
 package reckon.coordinator.commit;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,18 +25,17 @@ import reckon.commit.NoMajority;
 import reckon.commit.Now;
 import reckon.commit.Request;
 import reckon.commit.Status;
-import reckon.coordinator.Majority;
-import reckon.coordinator.Services;
-import reckon.coordinator.Threads;
-import reckon.coordinator.admission.Holds;
 import reckon.coordinator.custody.Founding;
 import reckon.coordinator.custody.MissingRuns;
-import reckon.coordinator.custody.SecondOpinion;
+import reckon.coordinator.member.Absence;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Threads;
 import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.plan.ReckonException;
 import reckon.raft.Outcome;
+import reckon.warehouse.Warehouse;
 
 /**
  * Gives one term's {@link Committer} its thread and clock, and each of its requests a thread on which to block. Until
@@ -51,16 +51,25 @@ public final class CommitHost implements AutoCloseable {
     private final Map<Thread, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
     private final AtomicBoolean ledgerChanged = new AtomicBoolean();
     private final MissingRuns missingRuns = new MissingRuns();
-    private final Services services;
+    private final WarehouseCalls calls;
+    private final Path scratch;
+    private final Runnable askForSecondOpinion;
     private final Majority majority;
     private final Committer committer;
     private volatile Status status = Status.UNKNOWN;
 
-    public CommitHost(Services services, long term) {
-        this.services = services;
-        majority = services.majority();
-        committer = new Committer(
-                term, services.warehouseAddress(), majority.hasJustHandedOver(), now(), new HostEffects());
+    public CommitHost(
+            Majority majority,
+            Warehouse warehouse,
+            String warehouseAddress,
+            Path scratch,
+            Runnable askForSecondOpinion,
+            long term) {
+        this.majority = majority;
+        this.scratch = scratch;
+        this.askForSecondOpinion = askForSecondOpinion;
+        calls = new WarehouseCalls(warehouse, warehouseAddress, missingRuns);
+        committer = new Committer(term, warehouseAddress, majority.hasJustHandedOver(), now(), new HostEffects());
     }
 
     void start() {
@@ -114,7 +123,7 @@ public final class CommitHost implements AutoCloseable {
     private RuntimeException forClients(Throwable failure) {
         return switch (failure) {
             case TimeoutException _ ->
-                new ReckonException(ReckonException.Kind.UNREACHABLE, Status.NO_ANSWER, new Holds.Absence());
+                new ReckonException(ReckonException.Kind.UNREACHABLE, Status.NO_ANSWER, new Absence());
             case NoMajority lost -> new NotLeaderException(String.valueOf(lost.getMessage()), majority.otherLeader());
             case RuntimeException known -> known;
             default -> new IllegalStateException(failure);
@@ -160,7 +169,7 @@ public final class CommitHost implements AutoCloseable {
 
         @Override
         public boolean isFounder() {
-            return majority.isFounder() && Founding.hasPlace(services.warehouseAddress(), services.scratch());
+            return majority.isFounder() && Founding.hasPlace(calls.address(), scratch);
         }
 
         @Override
@@ -173,8 +182,7 @@ public final class CommitHost implements AutoCloseable {
         public <T> void ask(Request<T> request, Later<T> answer) {
             CALLS.execute(() -> {
                 try {
-                    T value = new WarehouseCalls(services.warehouse(), services.warehouseAddress(), missingRuns)
-                            .perform(request);
+                    T value = calls.perform(request);
                     post((machine, now) -> machine.answered(answer, value, now));
                 } catch (RuntimeException | Error e) {
                     RuntimeException failure =
@@ -187,7 +195,7 @@ public final class CommitHost implements AutoCloseable {
         @Override
         public void changed(Status next) {
             status = next;
-            services.changes().signal();
+            majority.changes().signal();
         }
 
         @Override
@@ -197,7 +205,7 @@ public final class CommitHost implements AutoCloseable {
 
         @Override
         public void askForSecondOpinion() {
-            SecondOpinion.ask(services);
+            askForSecondOpinion.run();
         }
 
         @Override

@@ -3,7 +3,7 @@ package reckon.coordinator.commit;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
-import reckon.coordinator.Majority;
+import reckon.coordinator.member.Majority;
 import reckon.ledger.Execution;
 
 /** The plans of the last runs that failed under this leader. The ledger drops them, but an error names lines of their SQL. */

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import reckon.coordinator.admission.Holds;
+import reckon.coordinator.member.Absence;
 import reckon.plan.ReckonException;
 import reckon.schedule.Standstill;
 
@@ -31,7 +31,7 @@ final class HeldCommits {
             forget(runId);
             return result;
         } catch (ReckonException e) {
-            if (!e.kind().isTransient() || !(Holds.willPass(e) || ReckonException.isOutage(e))) {
+            if (!e.kind().isTransient() || !(Absence.willPass(e) || ReckonException.isOutage(e))) {
                 throw e;
             }
             long now = clockMillis.getAsLong();

@@ -22,11 +22,9 @@ import reckon.commit.Recovery;
 import reckon.commit.Request;
 import reckon.commit.Standing;
 import reckon.commit.Status;
-import reckon.coordinator.Changes;
-import reckon.coordinator.Majority;
-import reckon.coordinator.Services;
-import reckon.coordinator.custody.Housekeeping;
 import reckon.coordinator.custody.MissingRuns;
+import reckon.coordinator.member.Changes;
+import reckon.coordinator.member.Majority;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.ledger.Token;
@@ -35,6 +33,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
 import reckon.warehouse.Logbook;
+import reckon.warehouse.Warehouse;
 
 /**
  * What a leader's other threads ask of the commit's state machine, and how long they wait for it. It decides nothing. The
@@ -65,14 +64,14 @@ public final class Publisher implements AutoCloseable {
     private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
     private final long firstLookEndsNanos;
 
-    public Publisher(Services services, long term) {
-        failedPlans = new FailedPlans(services.majority());
-        majority = services.majority();
-        changes = services.changes();
+    public Publisher(Majority majority, Warehouse warehouse, CommitHost host) {
+        failedPlans = new FailedPlans(majority);
+        this.majority = majority;
+        changes = majority.changes();
         firstLookEndsNanos =
                 System.nanoTime() + (majority.isKnownCurrent() ? LONGEST_FIRST_LOOK : LONGEST_COLD_LOOK).toNanos();
-        host = new CommitHost(services, term);
-        housekeeping = new Housekeeping(services, this);
+        this.host = host;
+        housekeeping = new Housekeeping(majority, warehouse, this);
     }
 
     public void start() {

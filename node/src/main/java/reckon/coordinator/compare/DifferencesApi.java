@@ -16,10 +16,12 @@ import reckon.api.Differences.ChangedSeries;
 import reckon.api.PipelineRequest;
 import reckon.api.Request;
 import reckon.api.Route;
-import reckon.coordinator.Leadership;
-import reckon.coordinator.RunRecords;
-import reckon.coordinator.Services;
+import reckon.coordinator.admission.Admission;
 import reckon.coordinator.admission.Submission;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.planning.ComparedRuns;
+import reckon.coordinator.records.RunRecords;
 import reckon.input.Database;
 import reckon.input.catalog.PublishedColumns;
 import reckon.input.store.Scratch;
@@ -37,6 +39,7 @@ import reckon.plan.Trials;
 import reckon.plan.night.Drawing;
 import reckon.plan.night.RunAccount;
 import reckon.warehouse.TrialOutput;
+import reckon.warehouse.Warehouse;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -45,7 +48,12 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param leadership throws unless this coordinator leads
  */
-public record DifferencesApi(Services services, Supplier<Leadership> leadership) {
+public record DifferencesApi(
+        Majority majority,
+        Warehouse warehouse,
+        String warehouseAddress,
+        Supplier<Publisher> publisher,
+        Supplier<Admission> admission) {
     private static final int KEY_DIGITS = 8;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
@@ -60,17 +68,17 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     }
 
     private Optional<Run> find(String key) {
-        leadership.get().publisher().requireInStep();
-        return services.majority().readFresh(view -> view.run(key));
+        publisher.get().requireInStep();
+        return majority.readFresh(view -> view.run(key));
     }
 
     private Listing list(Run run) {
         try (Database database = new Database(List.of(Scratch.FOLDER))) {
-            return new Listing(services.majority().read(LedgerView::trials).reversed().stream()
+            return new Listing(majority.read(LedgerView::trials).reversed().stream()
                     .filter(trial ->
                             trial.state() == Run.State.TRIED && trial.key().startsWith(Comparisons.KEY_PREFIX))
                     .filter(trial -> trial.key().contains(markOf(run.id())) && !hasLostItsFiles(trial))
-                    .map(trial -> Summary.read(trial, services, database))
+                    .map(trial -> Summary.read(trial, runs(), warehouseAddress, database))
                     .filter(found -> List.of(found.before(), found.after()).contains(run.key()))
                     .toList());
         }
@@ -106,7 +114,7 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
                                     .text());
             Run comparison = tried(key, ApiJson.MAPPER.convertValue(fields, PipelineRequest.class), request.caller());
             try (Database database = new Database(List.of(Scratch.FOLDER))) {
-                return Summary.read(comparison, services, database);
+                return Summary.read(comparison, runs(), warehouseAddress, database);
             }
         });
     }
@@ -157,7 +165,7 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     }
 
     private Optional<SortedMap<String, SortedMap<String, String>>> drawnBy(Run run) {
-        return new RunRecords(services, run).account().map(RunAccount::formulas);
+        return new RunRecords(warehouse, warehouseAddress, run).account().map(RunAccount::formulas);
     }
 
     /** A run of a release that recorded no formulas has its plain numbers where the other run has. */
@@ -176,29 +184,26 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     }
 
     private SortedMap<String, Side> tablesOf(Run run, Map<String, SortedMap<String, String>> drawn) {
-        try (PublishedColumns columns = new PublishedColumns(services.warehouseAddress())) {
-            return Side.allOf(run, new ComparedRuns(services).tablesOf(run), drawn, columns);
+        try (PublishedColumns columns = new PublishedColumns(warehouseAddress)) {
+            return Side.allOf(run, runs().tablesOf(run), drawn, columns);
         }
     }
 
     private Run tried(String key, PipelineRequest pipeline, Caller caller) {
-        Leadership leader = leadership.get();
-        services.majority()
-                .read(view -> view.unfailedRun(key))
+        Publisher ofThisTerm = publisher.get();
+        majority.read(view -> view.unfailedRun(key))
                 .filter(this::hasLostItsFiles)
-                .ifPresent(trial -> services.majority().apply(new Command.Expire(trial.id())));
-        Run admitted = services.majority()
-                .read(view -> view.unfailedRun(key))
+                .ifPresent(trial -> majority.apply(new Command.Expire(trial.id())));
+        Run admitted = majority.read(view -> view.unfailedRun(key))
                 .filter(Run::isTrial)
-                .orElseGet(() -> leader.admission().admit(pipeline, Submission.ticketOfComparison(key), caller.name()));
-        Supplier<Run> latest = () -> services.majority()
-                .read(view -> view.runEver(admitted.id()))
-                .orElseThrow(services.majority()::notLeader);
+                .orElseGet(() -> admission.get().admit(pipeline, Submission.ticketOfComparison(key), caller.name()));
+        Supplier<Run> latest =
+                () -> majority.read(view -> view.runEver(admitted.id())).orElseThrow(majority::notLeader);
         while (latest.get().state().isUndecided()) {
-            if (leader.publisher().isClosed()) {
-                throw services.majority().notLeader();
+            if (ofThisTerm.isClosed()) {
+                throw majority.notLeader();
             }
-            var _ = services.changes()
+            var _ = majority.changes()
                     .await(LOOK_AGAIN, () -> !latest.get().state().isUndecided());
         }
         Run ended = latest.get();
@@ -213,12 +218,14 @@ public record DifferencesApi(Services services, Supplier<Leadership> leadership)
     /** A restored ledger can know a trial that has expired since its backup. */
     private boolean hasLostItsFiles(Run trial) {
         return trial.state() == Run.State.TRIED
-                && TrialOutput.of(services.warehouseAddress(), trial.id())
-                        .find()
-                        .isEmpty();
+                && TrialOutput.of(warehouseAddress, trial.id()).find().isEmpty();
     }
 
     private static ReckonException mistake(String message) {
         return new ReckonException(ReckonException.Kind.USAGE, message);
+    }
+
+    private ComparedRuns runs() {
+        return new ComparedRuns(majority, warehouse, warehouseAddress);
     }
 }

@@ -11,7 +11,7 @@ import reckon.api.Differences.ChangedSeries;
 import reckon.api.Differences.Row;
 import reckon.api.Differences.Shape;
 import reckon.api.Differences.Table;
-import reckon.coordinator.Services;
+import reckon.coordinator.planning.ComparedRuns;
 import reckon.input.Database;
 import reckon.input.catalog.PublishedFile;
 import reckon.input.store.OpenFile;
@@ -88,8 +88,8 @@ final class Summary {
     }
 
     /** @param database may read the scratch folder */
-    static Differences read(Run comparison, Services services, Database database) {
-        List<Cell> cells = cellsOf(comparison, services, database);
+    static Differences read(Run comparison, ComparedRuns runs, String warehouseAddress, Database database) {
+        List<Cell> cells = cellsOf(comparison, runs, warehouseAddress, database);
         Heading heading = Json.TEXT.readValue(cells.getFirst().text, Heading.class);
         List<Table> tables = new ArrayList<>();
         for (Shape shape : heading.shapes()) {
@@ -128,11 +128,11 @@ final class Summary {
                                 row.stream().map(Cell::text).toList())));
     }
 
-    private static List<Cell> cellsOf(Run comparison, Services services, Database database) {
-        Store staging = Store.at(Warehouse.stagingOf(services.warehouseAddress()), true);
+    private static List<Cell> cellsOf(Run comparison, ComparedRuns runs, String warehouseAddress, Database database) {
+        Store staging = Store.at(Warehouse.stagingOf(warehouseAddress), true);
         List<Path> copies = new ArrayList<>();
         try {
-            for (List<PublishedFile> table : new ComparedRuns(services).tablesOf(comparison)) {
+            for (List<PublishedFile> table : runs.tablesOf(comparison)) {
                 for (PublishedFile file :
                         Lists.filter(table, each -> each.written().table().equals(TABLE))) {
                     try (OpenFile open = staging.open(staging.find(file)

@@ -74,7 +74,7 @@ public final class Founding {
     }
 
     /** The credentials outlast the coordinator's folder, since its clients and workers need the same ones. */
-    synchronized void noteUse() {
+    public synchronized void noteUse() {
         if (isNoted) {
             return;
         }

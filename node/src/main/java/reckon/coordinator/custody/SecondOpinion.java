@@ -5,10 +5,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reckon.coordinator.Services;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Peers;
 import reckon.gate.GateMessage;
 import reckon.ledger.LedgerView;
 import reckon.warehouse.Logbook;
+import reckon.warehouse.Warehouse;
 
 /**
  * A follower's try at a warehouse that fails its leader. A new leader has to read the whole warehouse first, so handing
@@ -23,35 +25,44 @@ public final class SecondOpinion {
 
     private final AtomicBoolean isTrying = new AtomicBoolean();
 
-    public static void ask(Services services) {
-        if (services.coordinators().size() == 1) {
-            return;
-        }
-        String self = services.transport().address();
-        services.coordinators().stream()
-                .filter(other -> !other.equals(self))
-                .forEach(other -> services.transport().send(other, new GateMessage.TryWarehouse(self)));
+    private final Majority majority;
+    private final Peers peers;
+    private final Warehouse warehouse;
+
+    public SecondOpinion(Peers peers, Warehouse warehouse) {
+        majority = peers.majority();
+        this.peers = peers;
+        this.warehouse = warehouse;
     }
 
-    public void give(Services services, String leader) {
-        if (services.majority().ledger().leadingTerm() != 0 || isTrying.getAndSet(true)) {
+    public void ask() {
+        if (peers.coordinators().size() == 1) {
+            return;
+        }
+        String self = peers.transport().address();
+        peers.coordinators().stream()
+                .filter(other -> !other.equals(self))
+                .forEach(other -> peers.transport().send(other, new GateMessage.TryWarehouse(self)));
+    }
+
+    public void give(String leader) {
+        if (majority.ledger().leadingTerm() != 0 || isTrying.getAndSet(true)) {
             return;
         }
         Thread.ofPlatform().name("second-opinion").daemon().start(() -> {
             try {
                 long startNanos = System.nanoTime();
-                Logbook logbook = new Logbook(services.warehouse());
-                if (services.majority()
-                        .read(LedgerView::warehouse)
+                Logbook logbook = new Logbook(warehouse);
+                if (majority.read(LedgerView::warehouse)
                         .map(mark -> logbook.identity().isPresent() && logbook.hasInItsEpoch(mark))
                         .orElse(true)) {
-                    services.warehouse().checkWritable();
+                    warehouse.checkWritable();
                     if (System.nanoTime() - startNanos < LONGEST_TRY.toNanos()) {
-                        services.transport()
+                        peers.transport()
                                 .send(
                                         leader,
                                         new GateMessage.WarehouseWorks(
-                                                services.transport().address()));
+                                                peers.transport().address()));
                     }
                 }
             } catch (RuntimeException e) {

@@ -2,8 +2,8 @@ package reckon.coordinator.index;
 
 import java.util.List;
 import java.util.Set;
-import reckon.coordinator.Chores;
-import reckon.coordinator.Majority;
+import reckon.coordinator.commit.Chores;
+import reckon.coordinator.member.Majority;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;

@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 import org.apache.commons.io.FilenameUtils;
 import reckon.api.IndexRequests;
 import reckon.api.PipelineRequest;
-import reckon.coordinator.Services;
 import reckon.coordinator.index.ClaimBuilder.Target;
+import reckon.coordinator.member.Majority;
 import reckon.ledger.Gaps;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
@@ -45,7 +45,7 @@ final class AdoptionRequest {
 
     private static final int SHOWN_FAILURES = 10;
 
-    private final Services services;
+    private final Majority majority;
     private final ClaimBuilder builder;
     private final IndexRequests.Adopt wish;
     private final PipelineRequest request;
@@ -56,7 +56,7 @@ final class AdoptionRequest {
     private final Set<String> warnings = new LinkedHashSet<>();
 
     AdoptionRequest(ClaimBuilder builder, IndexRequests.Adopt wish) {
-        this.services = builder.services();
+        this.majority = builder.majority();
         this.builder = builder;
         this.wish = wish;
         request = wish.pipeline();
@@ -70,7 +70,7 @@ final class AdoptionRequest {
         require(
                 wish.from() == null || names.size() == 1,
                 "Say with --index which of %s the query's keys are for.".formatted(String.join(", ", names)));
-        before = services.majority().readFresh(LedgerView::published);
+        before = majority.readFresh(LedgerView::published);
         Set<String> keys = wish.names().stream()
                 .flatMap(name -> runsNamed(name).stream())
                 .map(Run::key)
@@ -144,7 +144,7 @@ final class AdoptionRequest {
     }
 
     private Outcome outcomeFor(RunProfile profile) {
-        PublishedRuns now = services.majority().read(LedgerView::published);
+        PublishedRuns now = majority.read(LedgerView::published);
         Indexes after = now.indexes();
         Outcome outcome = new Outcome(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
         for (String name : names) {
@@ -250,8 +250,7 @@ final class AdoptionRequest {
     private boolean keepsItsClaims(Run run, String index) {
         boolean keeps = before.indexes().entriesOf(index).stream()
                 .filter(entry -> entry.run().equals(run) && entry.origin() == Indexes.Origin.DECLARED)
-                .anyMatch(entry ->
-                        builder.admission().checks.areWhole(run.key(), Objects.requireNonNull(entry.claims())));
+                .anyMatch(entry -> builder.checks().areWhole(run.key(), Objects.requireNonNull(entry.claims())));
         if (keeps) {
             warnings.add("Run '%s' keeps its own claims in %s, which are whole.".formatted(run.key(), index));
         }

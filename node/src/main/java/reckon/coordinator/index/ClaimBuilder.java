@@ -20,12 +20,13 @@ import java.util.stream.Gatherers;
 import reckon.api.ApiJson;
 import reckon.api.Caller;
 import reckon.api.PipelineRequest;
-import reckon.coordinator.Services;
 import reckon.coordinator.admission.Admission;
+import reckon.coordinator.admission.RunPlanner;
+import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
-import reckon.coordinator.running.SchedulerHost;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -46,13 +47,21 @@ import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.index.AdoptionSql;
 import reckon.sql.index.AdoptionSql.Keys;
+import reckon.warehouse.Warehouse;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Builds the claims of earlier runs and records their adoption. The workers compute them in a run of its own, which
  * draws no numbers and is retired once its tables are among the claims. Its methods block.
  */
-public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost scheduler, Admission admission) {
+public record ClaimBuilder(
+        Majority majority,
+        Warehouse warehouse,
+        String warehouseAddress,
+        Publisher publisher,
+        Admission admission,
+        RunPlanner planner,
+        RunChecks checks) {
     private static final int RUNS_AT_ONCE = 200;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
     private static final Duration USUAL_PUBLICATION = Duration.ofSeconds(10);
@@ -127,7 +136,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     }
 
     Pipeline bind(PipelineRequest request, Instant now, UnaryOperator<PublishedView> published) {
-        return admission.planWithoutClaims(request, now, published, Planning::pipeline);
+        return planner.requests().planWithoutClaims(request, now, published, Planning::pipeline);
     }
 
     List<Column> columnsOf(Keys query, PipelineRequest request) {
@@ -165,8 +174,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         List<String> keys = Lists.map(queries, Keys::run);
         List<IndexHistory.Held> standing = standingBeside(target.index, keys);
         // Lost claims are compared when they are built again. Waiting for them would leave two lost nights no way on.
-        List<IndexHistory.Held> whole =
-                Lists.filter(standing, held -> admission.checks.areWhole(held.run(), held.claims()));
+        List<IndexHistory.Held> whole = Lists.filter(standing, held -> checks.areWhole(held.run(), held.claims()));
         IndexHistory others = new IndexHistory(key, runs.getFirst().getValue(), whole, null, List.of());
         PipelineRequest own = requestFor(key, queries, AdoptionSql.pipeline(queries, target.names, others), request);
         withOwnRun(
@@ -187,23 +195,22 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
         PipelineRequest own = requestFor(key, List.of(keys), AdoptionSql.fingerprint(keys, target.names), request);
         withOwnRun(key, target, own, view -> scene.published.apply(view).show(scene.claimed), run -> {
             found.addAll(run.profile().contents());
-            services.majority().apply(new Command.Retire(key, true));
+            majority.apply(new Command.Retire(key, true));
         });
         return found;
     }
 
     /** A run stands from its commit, but its claims can be compared only once it is visible. */
     void awaitCommitsIn(String index) {
-        PublishedRuns visible = admission.visibleRuns();
-        for (Run run : services.majority().read(LedgerView::published).all()) {
+        PublishedRuns visible = planner.requests().visibleRuns();
+        for (Run run : majority.read(LedgerView::published).all()) {
             if (visible.find(run.key()).isEmpty()
                     && run.profile().use().declared().contains(index)) {
                 AdoptionRequest.require(
-                        services.changes()
+                        majority.changes()
                                 .await(
                                         USUAL_PUBLICATION,
-                                        () -> services.majority()
-                                                .read(view -> view.runEver(run.id()))
+                                        () -> majority.read(view -> view.runEver(run.id()))
                                                 .filter(now -> now.state() == Run.State.COMMITTED)
                                                 .isEmpty()),
                         ("The adopted keys cannot be compared with those of run '%s', which is committed and not visible."
@@ -215,7 +222,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
 
     /** None for a replaced run, whose keys others may have taken since. */
     List<IndexHistory.Held> standingBeside(String index, List<String> keys) {
-        PublishedRuns runs = admission.visibleRuns();
+        PublishedRuns runs = planner.requests().visibleRuns();
         return keys.stream().allMatch(key -> runs.replacementOf(key).isPresent())
                 ? List.of()
                 : Lists.filter(
@@ -228,8 +235,7 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     }
 
     private void compareCounts(String key, Claims rebuilt, Scene scene) {
-        for (Claims own : services.majority()
-                .read(view -> view.run(key))
+        for (Claims own : majority.read(view -> view.run(key))
                 .orElseThrow()
                 .profile()
                 .use()
@@ -250,11 +256,11 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
             String key, Target target, PipelineRequest request, Consumer<PublishedView> view, Consumer<Run> reader) {
         // It would queue behind such a run, which may itself wait for these claims.
         awaitCommitsIn(target.index);
-        admission.awaitedAdoptions.put(key, new Admission.Adoption(target.index, view));
+        planner.awaitedAdoptions.put(key, new RunPlanner.Adoption(target.index, view));
         try {
             reader.accept(publish(key, target, request));
         } finally {
-            admission.awaitedAdoptions.remove(key);
+            planner.awaitedAdoptions.remove(key);
         }
     }
 
@@ -297,10 +303,10 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
             adoptions.add(new Amendment.Adopted(
                     each.getKey().run(), claims, twice == 0 ? null : new Amendment.Duplicates(twice, key)));
         }
-        folders.forEach(services.warehouse().claims()::keep);
+        folders.forEach(warehouse.claims()::keep);
         publisher.amend(adoptions);
         if (twice == 0) {
-            services.majority().apply(new Command.Retire(key, true));
+            majority.apply(new Command.Retire(key, true));
         }
     }
 
@@ -309,18 +315,18 @@ public record ClaimBuilder(Services services, Publisher publisher, SchedulerHost
     }
 
     private List<OutputFile> filesOf(Run run) {
-        return Lists.map(PublishedFile.allOf(services.warehouse(), run.key(), run.id()), PublishedFile::written);
+        return Lists.map(PublishedFile.allOf(warehouse, run.key(), run.id()), PublishedFile::written);
     }
 
     private Run await(Run run, Predicate<Run> condition) {
         Supplier<Optional<Run>> found =
-                () -> services.majority().read(view -> view.runEver(run.id())).filter(condition);
+                () -> majority.read(view -> view.runEver(run.id())).filter(condition);
         while (found.get().isEmpty()) {
             PlanningThread.checkpoint();
             if (publisher.isClosed()) {
-                throw services.majority().notLeader();
+                throw majority.notLeader();
             }
-            var _ = services.changes().await(LOOK_AGAIN, () -> found.get().isPresent());
+            var _ = majority.changes().await(LOOK_AGAIN, () -> found.get().isPresent());
         }
         return found.get().orElseThrow();
     }

@@ -10,10 +10,9 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.IndexRequests;
 import reckon.api.Request;
 import reckon.api.Route;
-import reckon.coordinator.Leadership;
-import reckon.coordinator.RecordedAnswers;
-import reckon.coordinator.Services;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.RecordedAnswers;
 import reckon.ledger.Gaps;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
@@ -23,13 +22,14 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.KeyColumn;
+import reckon.warehouse.Warehouse;
 
 /**
  * The routes by which an operator looks after the unique indexes.
  *
  * @param leadership throws unless this coordinator leads
  */
-public record IndexApi(Services services, Supplier<Leadership> leadership) {
+public record IndexApi(Majority majority, Warehouse warehouse, Supplier<ClaimBuilder> builder) {
     private record Listing(List<Index> indexes) {}
 
     /** @param keys of the standing runs */
@@ -52,8 +52,8 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private PublishedRuns published() {
-        leadership.get().publisher().requireInStep();
-        return services.majority().readFresh(LedgerView::published);
+        builder.get().publisher().requireInStep();
+        return majority.readFresh(LedgerView::published);
     }
 
     private static Listing list(PublishedRuns published) {
@@ -81,18 +81,18 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private AdoptionRequest.Outcome adopt(IndexRequests.Adopt wish) {
-        Leadership leader = leadership.get();
-        leader.publisher().requireInStep();
-        return new AdoptionRequest(leader.admission().claimBuilder(), wish).perform();
+        ClaimBuilder ofThisTerm = builder.get();
+        ofThisTerm.publisher().requireInStep();
+        return new AdoptionRequest(ofThisTerm, wish).perform();
     }
 
     /** The files go last, and with them any that an interrupted call, or a second adoption, has left for these runs. */
     private Forgotten forget(String name, Request request) {
         IndexRequests.Forget wish = request.bodyAs(IndexRequests.Forget.class);
-        RecordedAnswers answers = new RecordedAnswers(services.majority());
+        RecordedAnswers answers = new RecordedAnswers(majority);
         if (answers.hasChosen("forget", request)) {
             // The first try's entry must not land after this one has been refused.
-            leadership.get().publisher().writeEmptyEntry();
+            builder.get().publisher().writeEmptyEntry();
         }
         PublishedRuns published = published();
         List<String> keys = answers.chosenOnce("forget", request, () -> chosenBy(wish, name, published));
@@ -101,13 +101,10 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                 .anyMatch(entry -> entry.origin() != Indexes.Origin.FORGOTTEN
                         && keys.contains(entry.run().key()))) {
             requireUnused(name);
-            leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
+            builder.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
         }
         try {
-            published
-                    .indexes()
-                    .foldersOf(name, keys)
-                    .forEach(services.warehouse().claims()::delete);
+            published.indexes().foldersOf(name, keys).forEach(warehouse.claims()::delete);
             return new Forgotten(name, keys, null);
         } catch (ReckonException e) {
             return new Forgotten(
@@ -140,9 +137,8 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
 
     /** The run would lose its night's work, and a committed one could not be made again. */
     private void requireUnused(String name) {
-        Publisher publisher = leadership.get().publisher();
-        services.majority()
-                .read(view -> view.runs().stream()
+        Publisher publisher = builder.get().publisher();
+        majority.read(view -> view.runs().stream()
                         .filter(run -> run.state() == Run.State.RUNNING
                                 || (run.state() == Run.State.COMMITTED
                                         && publisher.visibleAtMillis(run.id()).isEmpty()))
@@ -153,7 +149,7 @@ public record IndexApi(Services services, Supplier<Leadership> leadership) {
                         .map(Run::key)
                         .findFirst())
                 // An adoption reads the claims under another name.
-                .or(() -> leadership.get().admission().awaitedAdoptions.entrySet().stream()
+                .or(() -> builder.get().planner().awaitedAdoptions.entrySet().stream()
                         .filter(adoption -> adoption.getValue().index().equals(name))
                         .map(Map.Entry::getKey)
                         .findFirst())

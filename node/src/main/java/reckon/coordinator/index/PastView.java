@@ -10,9 +10,9 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import reckon.api.RunStatus;
-import reckon.coordinator.RunRecords;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
+import reckon.coordinator.records.RunRecords;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
@@ -41,7 +41,7 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
         // The ledger lists all that a run was shown, unless it reads its own tables. The account has those it pinned.
         List<String> shown = figuresOf(run).covers();
         List<String> read = Lists.join(shown, account.map(RunAccount::covers).orElse(List.of()));
-        PublishedRuns atItsCommit = builder.admission().visibleRuns().upTo(run);
+        PublishedRuns atItsCommit = builder.planner().requests().visibleRuns().upTo(run);
         List<PublishedPath> paths = run.profile().paths();
         // It last started after the latest run with which it takes turns, and so saw all that was committed before
         // that.
@@ -92,7 +92,7 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
 
     private static Optional<RunAccount> accountOf(Run run, ClaimBuilder builder) {
         try {
-            return new RunRecords(builder.services(), run).account();
+            return new RunRecords(builder.warehouse(), builder.warehouseAddress(), run).account();
         } catch (ReckonException e) {
             if (e.kind() == ReckonException.Kind.TRANSIENT || StoreRefusal.caused(e)) {
                 throw e;

@@ -18,10 +18,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
-import reckon.coordinator.admission.EarlierInput;
-import reckon.coordinator.admission.InputVersions;
 import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.admission.Variables;
+import reckon.coordinator.planning.EarlierInput;
+import reckon.coordinator.records.InputVersions;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.Indexes;
@@ -95,7 +95,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     }
 
     private Optional<String> doubtAboutClaimed(Run run) {
-        return builder.admission().visibleRuns().indexes().amendedBefore(run).reversed().stream()
+        return builder.planner().requests().visibleRuns().indexes().amendedBefore(run).reversed().stream()
                 .findFirst()
                 .map(latest ->
                         ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
@@ -177,7 +177,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     }
 
     private IndexHistory seenBy(Run run, String name, Pipeline pipeline, PastView past) {
-        Indexes indexes = builder.admission().visibleRuns().indexes();
+        Indexes indexes = builder.planner().requests().visibleRuns().indexes();
         List<KeyColumn> columns = pipeline.indexes().stream()
                 .filter(index -> index.name().equals(name))
                 .map(UniqueIndex::columns)
@@ -297,8 +297,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     private void requireItsSnapshots(Run run, List<Source> sources) {
         for (Source source : Lists.filter(sources, each -> IcebergTables.followsItsTable(each.spec()))) {
             require(
-                    EarlierInput.ifKept(builder.services().warehouse().records(), run)
-                                    .isPresent()
+                    EarlierInput.ifKept(builder.warehouse().records(), run).isPresent()
                             || isItsVeryRequest(run, sources)
                             || PastView.isThere(run, builder),
                     ("No record tells which snapshot of %s run '%s' read at %s. In a copy of the SQL, name the one that"
@@ -323,9 +322,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                     "Run '%s' read %d file(s), and this input has %d.".formatted(run.key(), files, pinned.size()));
             return;
         }
-        InputVersions versions = new InputVersions(
-                builder.services().warehouse().records(),
-                builder.services().planning().inputOf(request, builder.scheduler()));
+        InputVersions versions = builder.planner().requests().versionsOf(request);
         Map<String, Long> read = new TreeMap<>();
         try {
             InputVersions.storedRecordOf(versions.records(), run)

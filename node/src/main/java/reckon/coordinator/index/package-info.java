@@ -1,2 +1,2 @@
-/** Shows a run the standing claims, and adopts and forgets them. */
+/** Adopts and forgets claims. */
 package reckon.coordinator.index;

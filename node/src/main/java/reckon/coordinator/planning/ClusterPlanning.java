@@ -14,11 +14,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import reckon.api.PipelineRequest;
-import reckon.coordinator.Laps;
-import reckon.coordinator.Majority;
-import reckon.coordinator.admission.EarlierInput;
-import reckon.coordinator.admission.Holds;
 import reckon.coordinator.checks.WorkerReads;
+import reckon.coordinator.member.Absence;
+import reckon.coordinator.member.Laps;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.running.ClusterShape;
 import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.iceberg.scan.IcebergTables;
@@ -49,7 +49,6 @@ import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
 import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
-import reckon.task.MemorySplit;
 import reckon.warehouse.Records;
 
 /** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
@@ -102,7 +101,7 @@ public final class ClusterPlanning {
         request.mounts().values().forEach(InputPlace::check);
         List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
         SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
-        PlanOptions.Cluster cluster = clusterOf(workers);
+        PlanOptions.Cluster cluster = ClusterShape.of(workers);
         Semaphore turn = laps.time("turn", () -> takeTurn(Priority.parse(request.priority())));
         try {
             InputSite spread = new SpreadSite(shared, machines);
@@ -164,19 +163,6 @@ public final class ClusterPlanning {
                 .map(record -> Lists.map(record.files(), InputRecord.File::path))
                 .orElse(List.of()));
         catalog.readTablesWith(new IcebergTables(earlier));
-    }
-
-    /** @param workers at least one */
-    public static PlanOptions.Cluster clusterOf(List<WorkerInfo> workers) {
-        List<List<WorkerInfo>> machines = Lists.grouped(workers, WorkerInfo::machine);
-        return new PlanOptions.Cluster(
-                machines.size(),
-                workers.size(),
-                machines.stream().mapToInt(WorkerInfo::slotsWithCores).sum(),
-                workers.stream()
-                        .mapToLong(worker -> MemorySplit.plannedBytesPerSlot(worker.memoryBytes(), worker.slots()))
-                        .min()
-                        .orElseThrow());
     }
 
     /** A machine may have been away before the survey, or have gone during it. */
@@ -255,6 +241,6 @@ public final class ClusterPlanning {
                                 .map(out -> "; %s is kept out, since %s"
                                         .formatted(out.worker().id(), out.cause()))
                                 .orElse(""),
-                new Holds.Absence());
+                new Absence());
     }
 }

@@ -19,7 +19,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import reckon.coordinator.compare.ComparedRuns;
 import reckon.input.catalog.EarlierRuns;
 import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;

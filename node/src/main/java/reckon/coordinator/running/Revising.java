@@ -9,8 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reckon.coordinator.admission.AdmittedPlan;
-import reckon.coordinator.planning.ClusterPlanning;
+import reckon.coordinator.records.AdmittedPlan;
 import reckon.plan.revise.Made;
 import reckon.planner.PlanOptions;
 import reckon.planner.revise.Reviser;
@@ -87,7 +86,7 @@ final class Revising {
         if (System.nanoTime() - nextCensusNanos >= 0) {
             nextCensusNanos = System.nanoTime() + CENSUS.toNanos();
             List<WorkerInfo> now = alive.get();
-            cluster = now.isEmpty() ? cluster : ClusterPlanning.clusterOf(now);
+            cluster = now.isEmpty() ? cluster : ClusterShape.of(now);
         }
         PlanOptions.Cluster workers = cluster;
         Surprises.News news = surprises.in(made, workers.slots());

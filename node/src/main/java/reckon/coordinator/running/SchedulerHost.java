@@ -19,21 +19,21 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
 import reckon.api.RunStatus;
-import reckon.coordinator.Majority;
-import reckon.coordinator.Services;
-import reckon.coordinator.Threads;
-import reckon.coordinator.admission.AdmittedPlan;
-import reckon.coordinator.admission.DecodedPlans;
-import reckon.coordinator.admission.InputVersions;
-import reckon.coordinator.admission.Inquest;
 import reckon.coordinator.commit.Decisions;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.member.Threads;
+import reckon.coordinator.records.ActiveRun;
+import reckon.coordinator.records.AdmittedPlan;
+import reckon.coordinator.records.DecodedPlans;
+import reckon.coordinator.records.Inquest;
 import reckon.gate.GateMessage;
 import reckon.gate.KeptOutWorkers;
 import reckon.input.Parallel;
@@ -42,6 +42,8 @@ import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.net.Seal;
+import reckon.net.Transport;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
@@ -91,7 +93,10 @@ public final class SchedulerHost implements AutoCloseable {
     private final Mailbox mailbox = new Mailbox();
     private final AtomicBoolean ledgerChanged = new AtomicBoolean();
     private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
-    private final Services services;
+    private final Majority majority;
+    private final Transport transport;
+    private final Seal seal;
+    private final String warehouseAddress;
     private final Decisions decisions;
     private final Publisher publisher;
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
@@ -102,18 +107,22 @@ public final class SchedulerHost implements AutoCloseable {
     private final NotedStandstills standstills = new NotedStandstills(new HostEffects());
     private Scheduler scheduler;
 
-    public SchedulerHost(Services services, long term, Publisher publisher) {
-        this.services = services;
+    public SchedulerHost(
+            Majority majority,
+            Transport transport,
+            Seal seal,
+            String warehouseAddress,
+            long term,
+            Publisher publisher,
+            Function<SchedulerHost, Decisions> decisions) {
+        this.majority = majority;
+        this.transport = transport;
+        this.seal = seal;
+        this.warehouseAddress = warehouseAddress;
         this.publisher = publisher;
-        measuring = new Measuring(services.majority(), this::workers, this::now);
-        decisions = new Decisions(
-                publisher,
-                term,
-                services.scratch(),
-                request -> new InputVersions(
-                        services.warehouse().records(), services.planning().inputOf(request, this)));
-        scheduler =
-                new Scheduler(services.transport().address(), term, Topology.configured(), now(), new HostEffects());
+        measuring = new Measuring(majority, this::workers, this::now);
+        this.decisions = decisions.apply(this);
+        scheduler = new Scheduler(transport.address(), term, Topology.configured(), now(), new HostEffects());
     }
 
     public void start() {
@@ -254,15 +263,13 @@ public final class SchedulerHost implements AutoCloseable {
     }
 
     private void followLedger() {
-        List<Run> open = services.majority()
-                .read(view -> Stream.concat(view.remaking().stream(), view.undecided().stream())
-                        .toList());
+        List<Run> open = majority.read(view -> Stream.concat(view.remaking().stream(), view.undecided().stream())
+                .toList());
         List<String> ids = open.stream().map(Run::id).toList();
         failing.keySet().retainAll(ids);
         // The ledger refuses the failure of an execution that the run has left.
         failing.entrySet()
-                .removeIf(failed -> services.majority()
-                        .read(view -> view.execution(failed.getKey()))
+                .removeIf(failed -> majority.read(view -> view.execution(failed.getKey()))
                         .filter(current -> !Command.Fail.concerns(failed.getValue(), current.number()))
                         .isPresent());
         withoutRoom.clear();
@@ -285,9 +292,7 @@ public final class SchedulerHost implements AutoCloseable {
                                         ? " passed while the run had not yet reached a leader"
                                         : " passed while the run waited for " + waiting));
             } else if (run.state() != Run.State.QUEUED && mayExecute() && !failing.containsKey(run.id())) {
-                services.majority()
-                        .read(view -> view.execution(run.id()))
-                        .ifPresent(execution -> begin(run, execution));
+                majority.read(view -> view.execution(run.id())).ifPresent(execution -> begin(run, execution));
             }
         }
     }
@@ -295,21 +300,19 @@ public final class SchedulerHost implements AutoCloseable {
     private String waitingFor(Run run) {
         return progressNow(run.id())
                 .map(progress -> progress.view().waitingFor())
-                .or(() -> services.majority().read(view -> view.obstacleOf(run)))
+                .or(() -> majority.read(view -> view.obstacleOf(run)))
                 .orElse(withoutRoom.contains(run.id()) ? ROOM : "its plan");
     }
 
     /** A run that waits for its turn counts as moving, since the runs before it have their own limits. */
     private void lookAtStandstills() {
-        List<Run> open =
-                Lists.filter(services.majority().read(LedgerView::undecided), run -> run.deadlineMillis() == 0);
+        List<Run> open = Lists.filter(majority.read(LedgerView::undecided), run -> run.deadlineMillis() == 0);
         standstills.keepOnly(Lists.map(open, Run::id));
         for (Run run : open) {
             boolean isInLine = run.state() == Run.State.QUEUED
-                    && services.majority().read(view -> view.obstacleOf(run)).isPresent();
+                    && majority.read(view -> view.obstacleOf(run)).isPresent();
             long movedMillis = isInLine || withoutRoom.contains(run.id()) ? now() : scheduler.movedMillis(run.id());
-            services.majority()
-                    .read(view -> view.execution(run.id()))
+            majority.read(view -> view.execution(run.id()))
                     .ifPresent(
                             execution -> standstills.look(run.id(), execution.stillSinceMillis(), movedMillis, now()));
         }
@@ -318,7 +321,7 @@ public final class SchedulerHost implements AutoCloseable {
     /** A new leader that found its ledger current as a follower goes on with the runs during its own first look at the warehouse. */
     private boolean mayExecute() {
         return publisher.isInStep()
-                || (services.majority().isKnownCurrent() && !publisher.status().hasLooked());
+                || (majority.isKnownCurrent() && !publisher.status().hasLooked());
     }
 
     private void begin(Run run, Execution execution) {
@@ -336,7 +339,7 @@ public final class SchedulerHost implements AutoCloseable {
         }
         ActiveRun started;
         try {
-            started = new ActiveRun(run, execution, plans.of(execution.plan()), services.warehouseAddress());
+            started = new ActiveRun(run, execution, plans.of(execution.plan()), warehouseAddress);
         } catch (RuntimeException e) {
             fail(
                     run.id(),
@@ -450,7 +453,7 @@ public final class SchedulerHost implements AutoCloseable {
             if (!thread.isShutdown()) {
                 LOG.warn("The scheduler gave no answer", e.getCause());
             }
-            throw services.majority().notLeader();
+            throw majority.notLeader();
         }
     }
 
@@ -467,28 +470,23 @@ public final class SchedulerHost implements AutoCloseable {
 
         @Override
         public void giveUp(String runId) {
-            services.majority()
-                    .read(view -> view.runById(runId))
+            majority.read(view -> view.runById(runId))
                     .ifPresent(run -> fail(runId, Command.Fail.ANY_EXECUTION, Standstill.gaveUp(waitingFor(run))));
         }
 
         @Override
         public void send(String address, Message message) {
-            services.transport()
-                    .send(
-                            address,
-                            message instanceof Message.Invite invite
-                                    ? new GateMessage.Welcome(
-                                            services.warehouseAddress(),
-                                            publisher.mark().orElse(null),
-                                            invite,
-                                            !active.isEmpty())
-                                    : message);
+            transport.send(
+                    address,
+                    message instanceof Message.Invite invite
+                            ? new GateMessage.Welcome(
+                                    warehouseAddress, publisher.mark().orElse(null), invite, !active.isEmpty())
+                            : message);
         }
 
         @Override
         public byte[] seal(String run, byte[] work) {
-            return services.seal().put(run, work);
+            return seal.put(run, work);
         }
 
         @Override
@@ -588,7 +586,7 @@ public final class SchedulerHost implements AutoCloseable {
         @Override
         public void handOver(String reason) {
             LOG.warn("Handing the leadership over: {}", reason);
-            var _ = services.majority().ledger().handOver();
+            var _ = majority.ledger().handOver();
         }
 
         @Override

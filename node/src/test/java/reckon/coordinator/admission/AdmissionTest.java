@@ -29,7 +29,7 @@ import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.EarlierRelease;
 import reckon.coordinator.Keeper;
-import reckon.coordinator.Ports;
+import reckon.coordinator.member.Ports;
 import reckon.input.site.InputSite.Survey;
 import reckon.input.store.InputRoots;
 import reckon.net.Address;

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.coordinator.member.Absence;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.InputSite.Sample;
 import reckon.input.site.InputSite.SampleRequest;
@@ -78,7 +79,7 @@ class PinnedInputTest {
         var pinned = new PinnedInput(plan(_ -> {}));
         assertThatThrownBy(() -> pinned.requireHoldersAmong(Set.of("late")))
                 .hasMessageContaining("it is on holder")
-                .matches(failure -> Holds.willPass((RuntimeException) failure));
+                .matches(failure -> Absence.willPass((RuntimeException) failure));
     }
 
     private void write(String machine, String text, long millis) throws IOException {

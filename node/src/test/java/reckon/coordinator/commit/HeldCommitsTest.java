@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import reckon.coordinator.admission.Holds;
+import reckon.coordinator.member.Absence;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.schedule.Standstill;
 
 class HeldCommitsTest {
-    private static final ReckonException ABSENCE =
-            new ReckonException(Kind.TRANSIENT, "m1 is away", new Holds.Absence());
+    private static final ReckonException ABSENCE = new ReckonException(Kind.TRANSIENT, "m1 is away", new Absence());
 
     private long millis;
     private final HeldCommits held = new HeldCommits(() -> millis, Duration.ZERO);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import reckon.api.NotLeaderException;
 import reckon.commit.Recovery;
 import reckon.coordinator.Keeper;
+import reckon.coordinator.commit.Housekeeping;
 import reckon.coordinator.commit.Publisher;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -108,7 +109,7 @@ class CustodyTest {
     @Test
     void runsThatWaitForTheirTurnOutlastTheLedger() throws Exception {
         try (Keeper lost = founding("lost");
-                Publisher publisher = new Publisher(lost.services, lost.term)) {
+                Publisher publisher = lost.newPublisher()) {
             lost.bill("sunday");
             Files.createFile(warehouse.resolve("monday"));
             lost.commit("monday", Map.of());
@@ -177,7 +178,7 @@ class CustodyTest {
             keeper.majority.require(new Command.Identify("forced"));
         }
         try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse);
-                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+                Publisher publisher = keeper.newPublisher()) {
             publisher.start();
             assertThatThrownBy(() -> keeper.recover(false)).hasMessageContainingAll("'night'", "--publish");
             assertThat(warehouse.resolve("night")).doesNotExist();
@@ -193,10 +194,10 @@ class CustodyTest {
     void clientOfAReadThatHangsIsSentToTheNextLeader() throws Exception {
         CompletableFuture<String> mount = new CompletableFuture<>();
         try (Keeper keeper = founding("ledger");
-                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+                Publisher publisher = keeper.newPublisher()) {
             assertThatThrownBy(() -> publisher.reading(() -> {
                         publisher.close();
-                        keeper.services.changes().signal();
+                        keeper.majority.changes().signal();
                         return mount.join();
                     }))
                     .isInstanceOf(NotLeaderException.class);
@@ -278,12 +279,13 @@ class CustodyTest {
     void stagedFilesOfALostLedgersOpenRunAreRemovedAndThoseOfItsSuccessorAreNot() throws Exception {
         Path staging = root.resolve("warehouse.staging");
         try (Keeper lost = founding("lost");
-                Housekeeping stale = new Housekeeping(lost.services, lost.publisher)) {
+                Housekeeping stale = new Housekeeping(lost.majority, lost.warehouse, lost.publisher)) {
             lost.bill("monday");
             Path open = Files.createDirectories(staging.resolve(lost.admit("open")));
             Path strangers = Files.createDirectories(staging.resolve("0badcafe-7-open"));
             try (Keeper rebuilt = founding("rebuilt");
-                    Housekeeping housekeeping = new Housekeeping(rebuilt.services, rebuilt.publisher)) {
+                    Housekeeping housekeeping =
+                            new Housekeeping(rebuilt.majority, rebuilt.warehouse, rebuilt.publisher)) {
                 rebuilt.recover(false);
                 Path own = Files.createDirectories(staging.resolve(rebuilt.admit("own")));
                 stale.collect();
@@ -362,7 +364,7 @@ class CustodyTest {
     void damagedLastEntryIsNamedAndCanBeGivenUp() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
-            String last = keeper.services.warehouse().records().names("log-").getLast();
+            String last = keeper.warehouse.records().names("log-").getLast();
             Files.writeString(warehouse.resolve(".reckon").resolve(last), "");
             assertThat(keeper.problem()).contains("0000000003.json is damaged", "--accept-loss");
             keeper.recover(true);
@@ -373,7 +375,7 @@ class CustodyTest {
     @Test
     void retiredRunThatABackupBringsBackIsRetiredAgain() throws Exception {
         try (Keeper keeper = founding("ledger");
-                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.publisher)) {
+                Housekeeping housekeeping = new Housekeeping(keeper.majority, keeper.warehouse, keeper.publisher)) {
             keeper.bill("monday");
             copy(warehouse, root.resolve("backup"));
             keeper.retire("monday");
@@ -392,7 +394,7 @@ class CustodyTest {
     @Test
     void runThatWasRetiredSinceTheBackupHasItsRecordOnceTheLossIsAccepted() throws Exception {
         try (Keeper keeper = founding("ledger");
-                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+                Publisher publisher = keeper.newPublisher()) {
             keeper.bill("monday");
             copy(warehouse, root.resolve("backup"));
             keeper.bill("tuesday");
@@ -401,7 +403,7 @@ class CustodyTest {
             copy(root.resolve("backup"), warehouse);
 
             publisher.recover(new Recovery.Choices(true, null, null));
-            assertThat(keeper.services.warehouse().receipts())
+            assertThat(keeper.warehouse.receipts())
                     .anyMatch(receipt -> receipt.key().equals("tuesday") && receipt.retention() == Retention.RETIRED);
         }
     }

@@ -1,0 +1,64 @@
+package reckon.coordinator.planning;
+
+import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.Laps;
+import reckon.coordinator.member.Majority;
+import reckon.coordinator.records.InputVersions;
+import reckon.coordinator.running.SchedulerHost;
+import reckon.input.catalog.AdmittedListing;
+import reckon.input.catalog.Catalog;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.warehouse.Warehouse;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Pins and plans requests for one term's workers and visible runs. It needs no key, and changes nothing. Its methods block. */
+public record RequestPlanner(
+        Majority majority, Warehouse warehouse, ClusterPlanning cluster, Publisher publisher, SchedulerHost scheduler) {
+    public ObjectNode explain(PipelineRequest request) {
+        LastSeen.require(request, majority);
+        return with(request, Instant.now(), viewOf(request), _ -> {}, new Laps(), Planning::explain);
+    }
+
+    public <T> T planWithoutClaims(
+            PipelineRequest request, Instant now, UnaryOperator<PublishedView> scene, Function<Planning, T> work) {
+        return with(request, now, scene.apply(viewOf(request).withoutClaims()), _ -> {}, new Laps(), work);
+    }
+
+    /** @param narrowing holds the catalog to files that were pinned before */
+    public <T> T with(
+            PipelineRequest request,
+            Instant now,
+            PublishedView published,
+            Consumer<Catalog> narrowing,
+            Laps laps,
+            Function<Planning, T> work) {
+        return cluster.with(request, now, published, narrowing, scheduler, laps, work);
+    }
+
+    /** The input of a request that cannot be bound, as it is now. */
+    public AdmittedListing list(PipelineRequest request, Instant now) {
+        return cluster.list(request, now, scheduler);
+    }
+
+    public InputVersions versionsOf(PipelineRequest request) {
+        return new InputVersions(warehouse.records(), cluster.inputOf(request, scheduler));
+    }
+
+    public PublishedRuns visibleRuns() {
+        publisher.awaitFirstPass();
+        return majority.read(LedgerView::published)
+                .only(run -> run.state() == Run.State.PUBLISHED
+                        || publisher.visibleAtMillis(run.id()).isPresent());
+    }
+
+    private PublishedView viewOf(PipelineRequest request) {
+        return new PublishedView(visibleRuns(), warehouse, request.key(), request.replaces());
+    }
+}

@@ -1,0 +1,75 @@
+package reckon.coordinator.records;
+
+import java.util.List;
+import reckon.api.RunStatus;
+import reckon.input.catalog.PinnedCopies;
+import reckon.ledger.Execution;
+import reckon.ledger.Item;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.RunSettings;
+import reckon.plan.StagePlan;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
+import reckon.schedule.RoundItem;
+import reckon.schedule.RunFigures;
+import reckon.schedule.RunRequest;
+
+/** One execution of a run, translated between the ledger's terms and the scheduler's. */
+public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehouse) {
+    public RunSettings settings() {
+        return new RunSettings(
+                run.id(),
+                plan.request().root(),
+                warehouse,
+                plan.request().timeZone(),
+                execution.series(),
+                execution.number());
+    }
+
+    public boolean hasDeadline() {
+        return run.state().isUndecided() && run.deadlineMillis() != 0;
+    }
+
+    public RunRequest request() {
+        List<RoundItem> agreed = execution.agreed().values().stream()
+                .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
+                .toList();
+        return new RunRequest(stages(), settings(), agreed, hasDeadline(), run.priorityForSlots());
+    }
+
+    /** A run that is made again is held to the record of what it read, so its input may be a copy. */
+    private StagePlan stages() {
+        StagePlan stages = plan.stages();
+        Night night = run.profile().night();
+        if (!run.state().isCommitted() || night == null || night.input().isEmpty()) {
+            return stages;
+        }
+        return new StagePlan(
+                Lists.map(stages.sources(), PinnedCopies::withAnyCopy),
+                stages.stages(),
+                stages.edges(),
+                stages.rounds(),
+                stages.tables());
+    }
+
+    public RunStatus.Figures figures(RunFigures work) {
+        return new RunStatus.Figures(
+                (System.currentTimeMillis() - run.admittedAtMillis()) / 1000.0,
+                InputRecord.filesOf(plan.stages().sources()).size(),
+                work.inputRows(),
+                work.waits(),
+                work.shuffledBytes(),
+                work.durableBytes(),
+                work.tasks(),
+                work.attempts(),
+                work.taskSeconds(),
+                work.redoneSeconds(),
+                work.speculativeSeconds(),
+                plan.covers());
+    }
+
+    public static Item toLedger(RoundItem item) {
+        return new Item(item.name(), item.digest(), item.choice(), List.of());
+    }
+}

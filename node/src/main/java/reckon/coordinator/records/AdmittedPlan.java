@@ -1,0 +1,92 @@
+package reckon.coordinator.records;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.api.PipelineRequest;
+import reckon.input.pin.Pins;
+import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
+import reckon.plan.StoredFormat;
+import reckon.planner.explain.Explanation;
+import reckon.planner.revise.Revisable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader.
+ *
+ * @param covers the keys of the runs that a roll-up reads
+ * @param formulas as in {@link reckon.plan.night.RunAccount}
+ * @param inquest if the run has failed, and these stages only run its checks
+ */
+public record AdmittedPlan(
+        PipelineRequest request,
+        StagePlan stages,
+        Explanation explanation,
+        List<String> covers,
+        SortedMap<String, SortedMap<String, String>> formulas,
+        Revisable revisable,
+        @Nullable Inquest inquest) {
+    /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
+    private static final StoredFormat FORMAT = new StoredFormat(8);
+
+    private static final int FIRST_WITH_REQUEST = 2;
+
+    private record Requested(PipelineRequest request) {}
+
+    public AdmittedPlan revised(Revisable.Plan next, @Nullable Inquest nextInquest) {
+        return new AdmittedPlan(
+                request,
+                next.planned().plan(),
+                Explanation.of(next.planned()),
+                covers,
+                formulas,
+                next.revisable(),
+                nextInquest);
+    }
+
+    /** Of a night that reads its own tables, those whose files it has pinned. */
+    List<String> runsRead() {
+        return !covers.isEmpty()
+                ? covers
+                : stages.sources().stream()
+                        .filter(source ->
+                                source.spec().published() && !source.spec().readsClaims())
+                        .flatMap(source ->
+                                IntStream.range(0, source.files().size()).mapToObj(new Pins(source)::runOf))
+                        .flatMap(Optional::stream)
+                        .distinct()
+                        .toList();
+    }
+
+    public byte[] encode() {
+        return FORMAT.pack(this);
+    }
+
+    public static boolean isOfThisRelease(byte[] bytes) {
+        return bytes.length > 0 && bytes[0] == FORMAT.version();
+    }
+
+    public static AdmittedPlan decode(byte[] bytes) {
+        return unpack(FORMAT, bytes, AdmittedPlan.class);
+    }
+
+    /** Also of the plans of earlier releases. */
+    public static PipelineRequest requestOf(byte[] bytes) {
+        return unpack(new StoredFormat(FORMAT.version(), FIRST_WITH_REQUEST), bytes, Requested.class)
+                .request();
+    }
+
+    private static <T> T unpack(StoredFormat format, byte[] bytes, Class<T> type) {
+        try {
+            return format.unpack(bytes, type, "It");
+        } catch (ReckonException | JacksonException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "the run's plan cannot be read by this release of Reckon; submit it again. " + e.getMessage(),
+                    e);
+        }
+    }
+}
