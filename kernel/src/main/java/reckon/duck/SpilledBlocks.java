@@ -73,7 +73,7 @@ final class SpilledBlocks implements AutoCloseable {
                     links.add(Files.createLink(folder.resolve("seen-" + linksMade++), block.toPath()));
                 }
             } catch (IOException _) {
-                // DuckDB has just deleted it, or the disk takes no link.
+                // DuckDB has just deleted it. A worker does not start on a disk that takes no link.
             }
         }
     }

@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -86,9 +87,26 @@ public final class WorkerNode implements AutoCloseable {
         scratch = settings.dir().resolve("scratch");
         Folders.delete(scratch);
         Scratch.sweep();
-        runner = runners.apply(Files.createDirectories(scratch.resolve("tasks")));
+        Path tasks = Files.createDirectories(scratch.resolve("tasks"));
+        requireHardLinks(tasks);
+        runner = runners.apply(tasks);
         Path blocks = Files.createDirectories(scratch.resolve("blocks"));
         host = new WorkerHost(settings, messaging, new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
+    }
+
+    /** Only by a second link can a block that DuckDB has spilled be checked once it was read. */
+    static void requireHardLinks(Path folder) throws IOException {
+        Path file = Files.createFile(folder.resolve("probe"));
+        try {
+            Files.delete(Files.createLink(folder.resolve("probe-link"), file));
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Cannot make a hard link in %s (%s). Without one, damage to spilled rows can go unnoticed. Give this worker a --dir on a file system with hard links."
+                            .formatted(folder, e.getMessage()),
+                    e);
+        }
+        Files.delete(file);
     }
 
     private static MemorySplit memoryOf(Settings settings) {

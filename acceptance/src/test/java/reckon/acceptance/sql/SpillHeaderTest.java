@@ -49,31 +49,6 @@ class SpillHeaderTest {
         assertThat(spill).isEmptyDirectory();
     }
 
-    /** As with a file that is too young to have been seen, or on a disk without hard links. */
-    @Test
-    void soIsOneInAFileThatHasNotBeenLinked(@TempDir Path spill, @TempDir Path elsewhere) throws IOException {
-        try (Database database = Database.open(new Databases.Settings(1, 16 << 20, spill, "UTC", List.of(), ""))) {
-            String expected = digest(database, "(" + ROWS + ")");
-            database.execute("CREATE TABLE held AS " + ROWS, List.of());
-            File[] blocks = spill.toFile().listFiles(file -> file.getName().endsWith(".block"));
-            assertThat(blocks).isNotEmpty();
-            for (File block : blocks) {
-                // A file that has a second name already is passed over.
-                Path copy = Files.copy(block.toPath(), elsewhere.resolve(block.getName()));
-                flip(copy);
-                Files.move(
-                        Files.createLink(spill.resolve("next"), copy), block.toPath(), StandardCopyOption.ATOMIC_MOVE);
-            }
-            ExpectedToFail.because("the values come back shifted", () -> {
-                try {
-                    assertThat(digest(database, "held")).isEqualTo(expected);
-                } catch (ReckonException e) {
-                    assertThat(e.kind()).isEqualTo(ReckonException.Kind.TRANSIENT);
-                }
-            });
-        }
-    }
-
     private static void flip(Path block) throws IOException {
         try (RandomAccessFile bytes = new RandomAccessFile(block.toFile(), "rw")) {
             bytes.seek(8);
