@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.example.Settlement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -59,6 +60,9 @@ final class DemoCommand implements Callable<Integer> {
             showInvoices(output);
             String verdict = "\nAgainst the single-machine run, " + night.check(output, 0) + ".";
             printer.print(run, () -> verdict);
+            say("\nThe demo's SQL settles one day alone. To bill night after night, start from\n"
+                    + Settlement.folder().resolve("many-nights.sql")
+                    + ",\nwhich bills each shipment once, even if it comes late or again.");
         }
         return Main.DONE;
     }

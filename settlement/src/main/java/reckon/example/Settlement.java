@@ -9,7 +9,7 @@ import reckon.plan.Installation;
 public final class Settlement {
     private Settlement() {}
 
-    static Path folder() {
+    public static Path folder() {
         return Installation.home().resolve("examples/settlement");
     }
 
