@@ -99,9 +99,10 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.module=ALL-UNNAMED -Xmx4g -Djava.library.path=${reckon.lib}</argLine>
-            <!-- No test, and no process that one starts, may find the machine's own AWS credentials. -->
+            <!-- No test, and no process that one starts, may find the machine's own AWS credentials, or the user's data folder. -->
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+              <XDG_DATA_HOME>${project.build.directory}/user-data</XDG_DATA_HOME>
               <AWS_CONFIG_FILE>/dev/null</AWS_CONFIG_FILE>
               <AWS_SHARED_CREDENTIALS_FILE>/dev/null</AWS_SHARED_CREDENTIALS_FILE>
             </environmentVariables>

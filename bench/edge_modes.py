@@ -123,6 +123,7 @@ def compare_modes(cluster: Cluster, mean_gap: float) -> None:
 @contextmanager
 def fresh_cluster(options: argparse.Namespace) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as folder:
+        os.environ["XDG_DATA_HOME"] = folder
         cluster = Cluster(Path(folder, "cluster"), options)
         try:
             yield cluster

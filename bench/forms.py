@@ -99,6 +99,7 @@ def in_store(night: Path, folder: Path) -> Iterator[str]:
 def settle(reckon: Path, folder: Path, night: Path, place: object, runs: int) -> list[float]:
     cluster = folder / "cluster"
     shutil.rmtree(cluster, ignore_errors=True)
+    os.environ["XDG_DATA_HOME"] = str(cluster)
     job = folder / "settlement.sql"
     sql = (reckon.parent.parent / "examples/settlement" / job.name).read_text()
     job.write_text(sql.replace(READERS["parquet"], READERS[night.name]))

@@ -92,6 +92,9 @@ class History:
     environment: dict[str, str] = field(default_factory=lambda: dict(os.environ))
     leader: str = ""
 
+    def __post_init__(self) -> None:
+        self.environment["XDG_DATA_HOME"] = str(self.folder.resolve())
+
     @property
     def state(self) -> dict[str, Any]:
         return dict(json.loads((self.folder / "history.json").read_text()))

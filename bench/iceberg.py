@@ -56,6 +56,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=20)
     options = parser.parse_args()
     folder: Path = options.folder.resolve()
+    os.environ["XDG_DATA_HOME"] = str(folder)
     reckon("generate", folder / "input", "--events", options.events, "--seed", options.seed)
     write_pipelines(folder)
     given = ["--input", folder / "input", "--set", "day=2027-01-04"]

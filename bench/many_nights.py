@@ -8,6 +8,7 @@ Each job has a cluster of its own under DIR. `--check` compares each run with th
 
 import argparse
 import json
+import os
 import shutil
 import subprocess
 from contextlib import ExitStack
@@ -33,6 +34,7 @@ def main() -> None:
     parser.add_argument("--check", action="store_true")
     options = parser.parse_args()
     folder: Path = options.folder.resolve()
+    os.environ["XDG_DATA_HOME"] = str(folder)
     examples = options.reckon.resolve().parent.parent / "examples/settlement"
 
     def reckon(*arguments: object) -> dict[str, Any]:

@@ -57,6 +57,8 @@ deploy=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 reckon=$deploy/../bin/reckon
 dir=${NIGHT_DIR:-/var/tmp/reckon-night}
 state=${NIGHT_STATE_DIR:-$dir/state}
+# The client's notes go with the ledger, since the next cluster has the same addresses.
+export XDG_DATA_HOME=$state
 input=${NIGHT_INPUT:-$dir/input}
 credentials=${RECKON_CREDENTIALS:?name the folder of the step secrets}
 api_port=7400 worker_port=7410 store_port=9000 audit_port=9100 bucket=night seed=${NIGHT_SEED:-1}

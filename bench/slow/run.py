@@ -213,6 +213,7 @@ def main() -> None:
     args = parser.parse_intermixed_args()
 
     scratch = Path(tempfile.mkdtemp(prefix="reckon-slow-"))
+    os.environ["XDG_DATA_HOME"] = str(scratch)
     try:
         cases = select(args.cases, args.folder.resolve(), scratch)
         if args.passes == 0:

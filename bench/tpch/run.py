@@ -222,6 +222,7 @@ def main() -> None:
     engines = [engine for engine in ENGINES if not (args.no_spark and engine == "spark")]
     expected: dict[str, list[Row]] = {}
     with tempfile.TemporaryDirectory(prefix="reckon-tpch-") as scratch:
+        os.environ["XDG_DATA_HOME"] = scratch
         work = Workload(args.data.resolve(), Path(scratch), args.launcher.resolve())
         work.load(args.scale)
         results = {engine: measure(engine, work, args.passes, expected) for engine in engines}

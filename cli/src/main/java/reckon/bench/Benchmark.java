@@ -40,8 +40,10 @@ public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String>
         Path printed = cluster.folder().resolve("printed.json");
         double cpuBefore = cpuSeconds();
         long startNanos = System.nanoTime();
-        Process client = Installation.reckon(wrapper, arguments)
-                .redirectOutput(printed.toFile())
+        ProcessBuilder command = Installation.reckon(wrapper, arguments);
+        // The client's notes go with the cluster.
+        command.environment().put("XDG_DATA_HOME", cluster.folder().toString());
+        Process client = command.redirectOutput(printed.toFile())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         CompletableFuture<Long> endNanos = client.onExit().thenApply(_ -> System.nanoTime());

@@ -65,7 +65,7 @@ final class ClusterOptions {
     private <T> T with(Duration patience, boolean forRepair, Function<Client, T> work) throws IOException {
         Optional<LocalCluster> local = local();
         if (local.isEmpty()) {
-            return work.apply(remote(String.valueOf(cluster), patience));
+            return work.apply(remote(patience));
         }
         return cluster == null
                 ? withOwn(local.get(), forRepair, work)
@@ -101,16 +101,20 @@ final class ClusterOptions {
         return value == null || value.isEmpty() ? null : value;
     }
 
-    private Client remote(String addresses, Duration patience) {
+    /** Of a cluster that is not local. */
+    List<Address> addresses() {
+        return Arrays.stream(String.valueOf(cluster).split(","))
+                .map(Address::parse)
+                .toList();
+    }
+
+    private Client remote(Duration patience) {
         if (credentials == null) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
                     "a cluster given by addresses needs --credentials or RECKON_CREDENTIALS");
         }
-        return new Client(
-                Arrays.stream(addresses.split(",")).map(Address::parse).toList(),
-                new Credentials(Path.of(credentials)),
-                patience);
+        return new Client(addresses(), new Credentials(Path.of(credentials)), patience);
     }
 
     /** Commands share the user's own cluster, and the last one to leave stops it unless a run goes on. */

@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.example.Settlement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,6 +17,7 @@ import reckon.client.Client;
 import reckon.example.Night;
 import reckon.example.NightWriter;
 import reckon.example.PreparedNight;
+import reckon.example.Settlement;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
 import reckon.plan.Plural;

@@ -95,7 +95,10 @@ final class RunCommand implements Callable<Integer> {
                 key, due, new Waivers(allowDuplicates, again, dropKeys), dryRun, Priority.parse(priority));
         return cluster.with(ClusterOptions.PATIENCE, client -> {
             try {
-                return conclude(withTablesOfTrial(client, follow(client, request)));
+                return conclude(
+                        dryRun
+                                ? withTablesOfTrial(client, follow(client, request))
+                                : new Witness(cluster, client, request).watch(() -> follow(client, request)));
             } catch (ReckonException e) {
                 if (String.valueOf(e.getMessage()).contains(AdoptAdvice.COMMAND)) {
                     throw new ReckonException(e.kind(), pastable(String.valueOf(e.getMessage())), e);

@@ -49,9 +49,14 @@ public final class LocalCluster {
 
     /** The one in the user's data folder. */
     public static LocalCluster ofUser() throws IOException {
+        return new LocalCluster(dataFolder().resolve("cluster"));
+    }
+
+    /** Where Reckon keeps what is this user's. */
+    public static Path dataFolder() {
         String data = System.getenv().getOrDefault("XDG_DATA_HOME", "");
         String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
-        return new LocalCluster(Path.of(data.isEmpty() ? home + "/.local/share" : data, "reckon", "cluster"));
+        return Path.of(data.isEmpty() ? home + "/.local/share" : data, "reckon");
     }
 
     public Path folder() {

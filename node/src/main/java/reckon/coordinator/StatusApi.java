@@ -49,6 +49,7 @@ record StatusApi(
                 Route.get("/healthz", _ -> Optional.of(health())).openTo(null),
                 Route.get("/v1/node", _ -> Optional.of(self())),
                 Route.get("/v1/status", _ -> Optional.of(status(leadership.get()))),
+                Route.get("/v1/series", _ -> Optional.of(series(leadership.get()))),
                 Route.get("/metrics", _ -> Optional.of(metrics())));
     }
 
@@ -112,6 +113,18 @@ record StatusApi(
                                 ? "the ledger is behind its warehouse"
                                 : "the ledger has not been compared with its warehouse since the start")
                         .orElse(null));
+    }
+
+    /** @param warehouseId null until the ledger has a warehouse */
+    private record Series(@Nullable String warehouseId, SortedMap<String, Long> series) {}
+
+    private Series series(Leadership leader) {
+        return new Series(
+                services.majority()
+                        .read(LedgerView::warehouse)
+                        .map(WarehouseMark::warehouseId)
+                        .orElse(null),
+                leader.publisher().asFarAsRecorded(services.majority().read(LedgerView::series)));
     }
 
     private ClusterStatus.Warehouse warehouse(Publisher publisher) {

@@ -1,8 +1,8 @@
 package reckon.worker;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import reckon.api.ApiJson;
 import reckon.local.Layout;
@@ -29,6 +31,8 @@ public final class Reckon {
             return this;
         }
     }
+
+    public static final String DATA_HOME = "XDG_DATA_HOME";
 
     private Reckon() {}
 
@@ -53,11 +57,18 @@ public final class Reckon {
                 + Address.parse(layout.coordinators().getFirst()).port();
     }
 
-    /** Runs any command to its end. */
+    /**
+     * Runs any command to its end. Unless it is given a data folder, it is a client that remembers nothing. So no note of one
+     * test refuses another's cluster, and none covers for a cluster that would repeat a number.
+     */
     public static Result call(ProcessBuilder builder) {
         try {
             Path out = Files.createTempFile("reckon", ".out");
             Path err = Files.createTempFile("reckon", ".err");
+            Path home = Files.createTempDirectory("reckon-user");
+            if (Objects.equals(builder.environment().get(DATA_HOME), System.getenv(DATA_HOME))) {
+                builder.environment().put(DATA_HOME, home.toString());
+            }
             Process process = builder.redirectOutput(out.toFile())
                     .redirectError(err.toFile())
                     .start();
@@ -70,6 +81,7 @@ public final class Reckon {
                 process.destroyForcibly();
                 Files.delete(out);
                 Files.delete(err);
+                FileUtils.deleteDirectory(home.toFile());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

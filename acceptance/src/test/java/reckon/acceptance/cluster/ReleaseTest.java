@@ -39,7 +39,9 @@ class ReleaseTest {
                 .start();
         try {
             assertThat(demo.waitFor(10, TimeUnit.MINUTES)).isTrue();
-            assertThat(Files.readString(printed)).contains("equal: 7 tables", "examples/settlement/many-nights.sql").doesNotContain("building", "failed");
+            assertThat(Files.readString(printed))
+                    .contains("equal: 7 tables", "examples/settlement/many-nights.sql")
+                    .doesNotContain("building", "failed");
             assertThat(demo.exitValue()).isZero();
         } finally {
             demo.destroy();

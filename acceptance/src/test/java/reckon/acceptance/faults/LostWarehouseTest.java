@@ -21,23 +21,6 @@ class LostWarehouseTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
-    /** A restore that has copied the earlier nights whole, and is still at work, looks the same. */
-    @Test
-    void noNumberRepeatsIfTheLedgerIsLostToo() throws IOException {
-        try (Outpost lost = Outpost.on(folder, folder.resolve("warehouse"))) {
-            billTwoNightsAndLoseTheSecond(lost);
-        }
-
-        try (Outpost rebuilt = Outpost.on(folder.resolve("rebuilt"), folder.resolve("warehouse"))) {
-            rebuilt.client().post("/v1/coordinators/catch-up", Map.of());
-            long first = rebuilt.bill("wednesday", "INV");
-
-            ExpectedToFail.because(
-                    "only the caller knows of the lost night",
-                    () -> assertThat(first).isEqualTo(5));
-        }
-    }
-
     @Test
     void aStoreThatForgetsWritesCostsNoRunAndLeavesNoGap() throws IOException {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {

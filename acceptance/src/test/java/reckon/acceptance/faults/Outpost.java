@@ -43,8 +43,8 @@ final class Outpost implements AutoCloseable {
             .formatted(
                     ThreadLocalRandom.current().nextInt(1, 250),
                     ThreadLocalRandom.current().nextInt(250));
-    private final String address = host + ":7400";
-    private final Credentials credentials;
+    final String address = host + ":7400";
+    final Credentials credentials;
     private final List<Node> nodes = new ArrayList<>();
 
     /** @param wrapper for the coordinator, which is started */

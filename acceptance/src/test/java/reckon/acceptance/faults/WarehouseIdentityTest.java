@@ -24,7 +24,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
 import reckon.coordinator.custody.Founding;
@@ -225,15 +224,6 @@ class WarehouseIdentityTest {
         Files.move(warehouse, folder.resolve("away"));
         assertThatThrownBy(() -> Founding.requirePlace(warehouse.toString(), folder.resolve("fresh")))
                 .hasMessageContaining("create that folder");
-
-        Files.move(folder.resolve("warehouse.staging"), folder.resolve("away.staging"));
-        Files.move(folder.resolve("warehouse.drafts"), folder.resolve("away.drafts"));
-        try (Outpost fresh = Outpost.on(folder.resolve("fresh"), warehouse)) {
-            long first = fresh.bill("tuesday", "INV");
-            ExpectedToFail.because(
-                    "nothing tells this from a first installation",
-                    () -> assertThat(first).isNotEqualTo(1));
-        }
     }
 
     @Test

@@ -26,8 +26,12 @@ public final class AdoptAdvice {
     }
 
     public static String filledIn(String message, String file, List<String> options) {
-        String words = String.join(" ", Lists.map(Lists.join(List.of(file), options), AdoptAdvice::quoted));
-        return message.replace(COMMAND, COMMAND.replace("FILE", words));
+        return message.replace(COMMAND, COMMAND.replace("FILE", words(Lists.join(List.of(file), options))));
+    }
+
+    /** As a shell takes them. */
+    public static String words(List<String> words) {
+        return String.join(" ", Lists.map(words, AdoptAdvice::quoted));
     }
 
     private static String quoted(String word) {

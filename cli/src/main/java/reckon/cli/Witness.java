@@ -1,0 +1,190 @@
+package reckon.cli;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.api.PipelineRequest;
+import reckon.client.Client;
+import reckon.client.NoMajorityException;
+import reckon.client.Notes;
+import reckon.client.Notes.Note;
+import reckon.local.LocalCluster;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.index.AdoptAdvice;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Holds one run's cluster to what this user has seen published. A cluster that was restored, set up afresh or not named
+ * looks sound from inside, so only its client can tell. See journal/client-remembers-numbers.md.
+ */
+final class Witness {
+    private final Notes notes = new Notes(LocalCluster.dataFolder().resolve("notes"));
+    private final ClusterOptions cluster;
+    private final Client client;
+    private final PipelineRequest request;
+    private final String key;
+    private final Optional<Path> localFolder;
+    private final JsonNode standing;
+    private final List<Note> known;
+
+    /** The noted numbers that the cluster has not reached. */
+    private final SortedMap<String, Long> lost = new TreeMap<>();
+
+    /** Refuses the user's own cluster if that seems to be a slip. */
+    Witness(ClusterOptions cluster, Client client, PipelineRequest request) {
+        this.cluster = cluster;
+        this.client = client;
+        this.request = request;
+        key = String.valueOf(request.key());
+        standing = standingOf(client);
+        try {
+            localFolder = cluster.local().map(LocalCluster::folder);
+            if (cluster.cluster == null) {
+                refuseIfAnotherWasMeant();
+            }
+            known = notes.named(namesOf(standing));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        for (Note note : known) {
+            note.series().forEach((name, last) -> {
+                if (standing.path("series").path(name).asLong(0) < last) {
+                    lost.merge(name, last, Math::max);
+                }
+            });
+        }
+    }
+
+    /** Adds the noted numbers to the request, and notes those of its run. */
+    JsonNode watch(Supplier<JsonNode> submission) {
+        lastSeen().forEach((name, last) -> request.lastSeen().merge(name, last, Math::max));
+        JsonNode run;
+        try {
+            run = submission.get();
+        } catch (ReckonException e) {
+            throw e.kind() == USAGE ? new ReckonException(USAGE, explain(String.valueOf(e.getMessage())), e) : e;
+        }
+        if (isPublished(run)) {
+            note(run);
+        } else if (run instanceof ObjectNode failed && run.has("error")) {
+            failed.put("error", explain(run.path("error").asString()));
+        }
+        return run;
+    }
+
+    private static JsonNode standingOf(Client client) {
+        return client.get("/v1/series").orElse(MissingNode.getInstance());
+    }
+
+    /** A warehouse keeps its id when it is restored, and a cluster that is set up afresh keeps its addresses. */
+    private List<String> namesOf(JsonNode answer) {
+        return Stream.concat(
+                        Stream.ofNullable(answer.path("warehouse_id").stringValue(null)),
+                        localFolder.isPresent()
+                                ? Stream.empty()
+                                : cluster.addresses().stream().map(String::valueOf))
+                .toList();
+    }
+
+    /**
+     * For the ledger to judge, which stores them with the run. So they are only the lost ones, and the latest, which goes
+     * first if the cluster is restored while the client waits. The repeat of a published key draws no number.
+     */
+    private Map<String, Long> lastSeen() {
+        if (!lost.isEmpty() && isPublished(client.get(Client.runPath(key)).orElse(MissingNode.getInstance()))) {
+            return Map.of();
+        }
+        SortedMap<String, Long> numbers = new TreeMap<>(lost);
+        known.stream()
+                .flatMap(note -> Stream.ofNullable(note.series().lastEntry()))
+                .forEach(latest -> numbers.merge(latest.getKey(), latest.getValue(), Math::max));
+        return numbers;
+    }
+
+    /** Adds to the ledger's refusal where its number came from. */
+    private String explain(String error) {
+        boolean isOfANote = known.stream()
+                .flatMap(note -> note.series().entrySet().stream())
+                .anyMatch(last -> error.contains("'" + last.getKey() + "' has not reached " + last.getValue() + ","));
+        if (!isOfANote) {
+            return error;
+        }
+        String commands = lost.entrySet().stream()
+                .map(last -> "\n  reckon series advance "
+                        + AdoptAdvice.words(Lists.join(
+                                List.of(last.getKey(), last.getValue().toString()), cluster.words())))
+                .collect(Collectors.joining());
+        return error + "\nThis client gives --last-seen from its notes of earlier runs."
+                + (lost.isEmpty()
+                        ? ""
+                        : " If the warehouse of those runs is only away, bring it back. If they are lost, pass over their numbers:"
+                                + commands)
+                + "\nIf this is another cluster, which is meant to use those numbers again, delete the notes:\n  rm "
+                + AdoptAdvice.words(Lists.map(known, note -> note.file().toString()));
+    }
+
+    /** The run stands, whatever becomes of its note. */
+    private void note(JsonNode run) {
+        SortedMap<String, Long> last = new TreeMap<>();
+        run.path("series")
+                .forEachEntry((name, drawn) -> last.put(name, drawn.path("last").asLong()));
+        try {
+            if (!notes.folder().isAbsolute()) {
+                throw new IOException("there is no home folder");
+            }
+            // A new cluster may have got its warehouse only now.
+            List<String> names = namesOf(standing.has("warehouse_id") ? standing : standingOf(client));
+            notes.add(names, localFolder.map(Path::toString).orElse(String.valueOf(cluster.cluster)), key, last);
+        } catch (IOException | ReckonException | NoMajorityException e) {
+            Printer.printError("warning: the run is published, but this client cannot note that in " + notes.folder()
+                    + " (" + e + "). So it would not notice a restored cluster. Set XDG_DATA_HOME to a folder that it"
+                    + " may write and that lasts.");
+        }
+    }
+
+    /** Whoever bills on the own cluster too means it, unless the key is the one that has just gone to another. */
+    private void refuseIfAnotherWasMeant() throws IOException {
+        String own = localFolder.orElseThrow().toString();
+        List<Note> others = new ArrayList<>(notes.all());
+        others.removeIf(note -> note.cluster().equals(own)
+                || (note.cluster().startsWith("/") && Files.notExists(Path.of(note.cluster()))));
+        if (others.isEmpty()
+                || client.get(Client.runPath(key)).filter(Witness::isPublished).isPresent()) {
+            return;
+        }
+        List<Note> meant = client.get("/v1/status").stream()
+                        .flatMap(status -> status.path("runs").valueStream())
+                        .anyMatch(Witness::isPublished)
+                ? Lists.filter(others, note -> note.key().equals(key))
+                : others;
+        if (!meant.isEmpty()) {
+            throw new ReckonException(
+                    USAGE,
+                    ("no cluster is named, but you have published on %s, and your private cluster would bill with numbers of its own."
+                                    + " Give --cluster or set RECKON_CLUSTER. If you do mean the private one, run"
+                                    + " `reckon cluster start --dir %s` and name that folder.")
+                            .formatted(
+                                    meant.stream().map(Note::cluster).distinct().collect(Collectors.joining(" and ")),
+                                    AdoptAdvice.words(List.of(own))));
+        }
+    }
+
+    private static boolean isPublished(JsonNode run) {
+        return run.path("state").asString("").equals("published");
+    }
+}
