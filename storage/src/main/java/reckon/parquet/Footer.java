@@ -3,6 +3,7 @@ package reckon.parquet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import reckon.columns.Vector;
@@ -18,8 +19,9 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
     /**
      * @param chunks one for each leaf of the schema
      * @param calendar known only if all row groups were asked for, since it follows them
+     * @param ordered the leaves whose bounds are in the order of their type, known likewise. Other bounds mean nothing.
      */
-    public record RowGroup(long rows, List<Chunk> chunks, LegacyCalendar calendar) {
+    public record RowGroup(long rows, List<Chunk> chunks, LegacyCalendar calendar, BitSet ordered) {
         List<Chunk> chunksOf(ParquetColumn column) {
             return chunks.subList(
                     column.firstLeaf(), column.firstLeaf() + column.leaves().size());
@@ -38,6 +40,7 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
         public Optional<Vector> bounds(ParquetColumn column) {
             long least = calendar.agreesFrom(column.leaves().getFirst()).orElse(Long.MIN_VALUE);
             return Optional.ofNullable(column.flat())
+                    .filter(_ -> ordered.get(column.firstLeaf()))
                     .flatMap(chunks.get(column.firstLeaf()).bounds()::of)
                     .filter(bounds -> !(bounds instanceof Vector.Longs longs) || longs.values()[0] >= least);
         }
@@ -116,11 +119,37 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
         if (groupRows != rows) {
             throw new MalformedParquetException("it claims " + rows + " rows, but its row groups have " + groupRows);
         }
-        if (thrift.field(4) == 5) {
-            LegacyCalendar calendar = LegacyCalendar.parse(thrift);
-            groups.replaceAll(group -> new RowGroup(group.rows(), group.chunks(), calendar));
+        return withWhatFollows(thrift, groups, leaves);
+    }
+
+    private static List<RowGroup> withWhatFollows(Thrift thrift, List<RowGroup> groups, int leaves) {
+        LegacyCalendar calendar = LegacyCalendar.NONE;
+        BitSet ordered = new BitSet();
+        for (int id = thrift.field(4); id != 0; id = thrift.field(id)) {
+            switch (id) {
+                case 5 -> calendar = LegacyCalendar.parse(thrift);
+                case 7 -> ordered = inTypeOrder(thrift, leaves);
+                default -> thrift.skip();
+            }
         }
-        return groups;
+        List<RowGroup> complete = new ArrayList<>(groups.size());
+        for (RowGroup group : groups) {
+            complete.add(new RowGroup(group.rows(), group.chunks(), calendar, ordered));
+        }
+        return complete;
+    }
+
+    /** From {@code column_orders}, a union for each leaf, whose first member is TYPE_ORDER. */
+    private static BitSet inTypeOrder(Thrift thrift, int leaves) {
+        BitSet ordered = new BitSet();
+        int count = thrift.list();
+        for (int leaf = 0; leaf < count; leaf++) {
+            for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
+                ordered.set(leaf, id == 1 && count == leaves);
+                thrift.skip();
+            }
+        }
+        return ordered;
     }
 
     private static RowGroup rowGroup(Thrift thrift, int leaves) {
@@ -139,7 +168,7 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
             }
         }
         requireMatch(rows >= 0 && chunks.size() == leaves);
-        return new RowGroup(rows, chunks, LegacyCalendar.NONE);
+        return new RowGroup(rows, chunks, LegacyCalendar.NONE, new BitSet());
     }
 
     private static void requireMatch(boolean matches) {

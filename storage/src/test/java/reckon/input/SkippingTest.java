@@ -99,6 +99,20 @@ class SkippingTest extends InputFixture {
                 .hasSize(1);
     }
 
+    /** The footer ends with an order for each of the two columns. Either the second is unknown, or the list is another field. */
+    @ParameterizedTest
+    @CsvSource({"5, 144", "0, 224"})
+    void boundsWithoutAKnownOrderRuleNothingOut(int offset, int bits) throws Exception {
+        write("'town ' || (10000 + i)");
+        Path file = input.root.resolve("a.parquet");
+        byte[] bytes = Files.readAllBytes(file);
+        int at = new String(bytes, ISO_8859_1).lastIndexOf(new String(new char[] {0x19, 0x2c, 0x1c, 0, 0, 0x1c, 0, 0}));
+        bytes[at + offset] = (byte) (bytes[at + offset] & 0xf | bits);
+        Files.write(file, bytes);
+        Source source = input.pin("a.parquet");
+        assertThat(testedRows(source, compare(source, Comparison.EQUAL, "town 10001"))).isEqualTo(ROWS);
+    }
+
     private Source write(String value) throws Exception {
         input.copy(
                 "SELECT i, " + value + " AS value FROM range(" + ROWS + ") t(i)",
