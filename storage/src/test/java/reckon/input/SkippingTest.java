@@ -110,7 +110,8 @@ class SkippingTest extends InputFixture {
         bytes[at + offset] = (byte) (bytes[at + offset] & 0xf | bits);
         Files.write(file, bytes);
         Source source = input.pin("a.parquet");
-        assertThat(testedRows(source, compare(source, Comparison.EQUAL, "town 10001"))).isEqualTo(ROWS);
+        assertThat(testedRows(source, compare(source, Comparison.EQUAL, "town 10001")))
+                .isEqualTo(ROWS);
     }
 
     private Source write(String value) throws Exception {

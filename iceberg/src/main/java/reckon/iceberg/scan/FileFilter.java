@@ -25,10 +25,14 @@ import reckon.plan.Type.Kind;
 /**
  * A filter by which Iceberg skips manifests and files. It passes every row that the plan's does, so whatever has no
  * exact counterpart passes all: floats, for instance, whose NaN and -0 Iceberg orders otherwise.
+ *
+ * @param promotes whether the table's format lets a DATE column become a TIMESTAMP
  */
-record FileFilter(Schema schema) {
-    static Expression of(Expr filter, Schema schema) {
-        return new FileFilter(schema).of(filter);
+record FileFilter(Schema schema, boolean promotes) {
+    private static final long DAY = TimeUnit.DAYS.toMicros(1);
+
+    static Expression of(Expr filter, Schema schema, int format) {
+        return new FileFilter(schema, format >= 3).of(filter);
     }
 
     private Expression of(Expr filter) {
@@ -68,7 +72,8 @@ record FileFilter(Schema schema) {
 
     private Expression compare(Comparison comparison, Expr operand, Object value) {
         if (operand instanceof Expr.Ref(Column column) && isPlain(column)) {
-            return compare(comparison, column, value, value);
+            Expression own = compare(comparison, column, value, value);
+            return value instanceof Long number ? orAsDate(own, comparison, column, Math.floorDiv(number, DAY)) : own;
         }
         if (!(operand instanceof Expr.Cast(Expr.Ref(Column column), Type to, boolean _)) || !isPlain(column)) {
             return alwaysTrue();
@@ -79,15 +84,33 @@ record FileFilter(Schema schema) {
             long slack = from == Kind.TIMESTAMPTZ ? 1 : 0;
             long first = TimeUnit.DAYS.toMicros((Integer) value - slack);
             long last = TimeUnit.DAYS.toMicros((Integer) value + slack + 1) - 1;
-            return switch (comparison) {
+            Expression own = switch (comparison) {
                 case LESS -> Expressions.lessThan(column.name(), first + TimeUnit.DAYS.toMicros(2 * slack));
                 case GREATER -> Expressions.greaterThan(column.name(), last - TimeUnit.DAYS.toMicros(2 * slack));
                 default -> compare(comparison, column, first, last);
             };
+            return orAsDate(own, comparison, column, (Integer) value);
         }
         return from == Kind.INTEGER && to.kind() == Kind.BIGINT
                 ? compare(comparison, column, value, value)
                 : alwaysTrue();
+    }
+
+    /**
+     * Files from before a promotion have bounds of four bytes, which count days, and the library takes them for
+     * microseconds. The table's schemas do not tell whether there are such files, since old schemas expire.
+     */
+    private Expression orAsDate(Expression own, Comparison comparison, Column column, long day) {
+        if (!promotes || column.type().kind() != Kind.TIMESTAMP) {
+            return own;
+        }
+        Comparison inclusive = switch (comparison) {
+            case LESS -> Comparison.LESS_OR_EQUAL;
+            case GREATER -> Comparison.GREATER_OR_EQUAL;
+            default -> comparison;
+        };
+        Expression inFourBytes = compare(Comparison.EQUAL, column, (long) Integer.MIN_VALUE, (long) Integer.MAX_VALUE);
+        return Expressions.or(own, and(inFourBytes, compare(inclusive, column, day, day)));
     }
 
     /** With a value that stands for all of the column's from {@code first} to {@code last}. */

@@ -27,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 final class RemoteCatalog {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int QUOTED_CHARACTERS = 300;
+    private static final String PLANNING = "scan-planning-mode";
+    private static final String ALWAYS_TRUE = "true|\\{\"type\":\"true\"}";
 
     private final String name;
     private final String uri;
@@ -60,16 +62,17 @@ final class RemoteCatalog {
                     USAGE, "A table of a catalog is named as NAMESPACE.TABLE, and not as " + table + ".");
         }
         try (HttpClient client = HttpClient.newHttpClient()) {
-            JsonNode config = get(client, "config" + (warehouse.isEmpty() ? "" : "?warehouse=" + encode(warehouse)));
-            String prefix = config.path("overrides")
-                    .path("prefix")
-                    .asString(config.path("defaults").path("prefix").asString(""));
+            JsonNode config =
+                    get(client, uri, "config" + (warehouse.isEmpty() ? "" : "?warehouse=" + encode(warehouse)));
+            String prefix = setting(config, "prefix", "");
             String path = "%snamespaces/%s/tables/%s?snapshots=refs"
                     .formatted(
                             prefix.isEmpty() ? "" : prefix + "/",
-                            encode(table.substring(0, dot)).replace(".", "%1F"),
+                            encode(table.substring(0, dot)).replace(".", setting(config, "namespace-separator", "%1F")),
                             encode(table.substring(dot + 1)));
-            return get(client, path).required("metadata-location").asString();
+            JsonNode loaded = get(client, uriFrom(config), path);
+            requireUnrestricted(table, loaded, config);
+            return loaded.required("metadata-location").asString();
         } catch (JacksonException e) {
             throw new ReckonException(
                     DATA, "The catalog '%s' does not answer as an Iceberg REST catalog does.".formatted(name), e);
@@ -81,8 +84,50 @@ final class RemoteCatalog {
         }
     }
 
-    private JsonNode get(HttpClient client, String path) throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(uri + "/v1/" + path));
+    private static String setting(JsonNode config, String key, String absent) {
+        return config.path("overrides")
+                .path(key)
+                .asString(config.path("defaults").path(key).asString(absent));
+    }
+
+    /** A catalog may name another address for all further requests. The token goes there, so TLS is not given up. */
+    private String uriFrom(JsonNode config) {
+        String other = config.path("overrides").path("uri").asString(uri).replaceFirst("/+$", "");
+        if (!other.matches(uri.startsWith("https:") ? "https://\\S+" : "https?://\\S+")) {
+            throw new ReckonException(
+                    DATA,
+                    "The catalog '%s' at %s refers to '%s', which is no URL, or one without TLS. Correct the uri in the catalog's settings."
+                            .formatted(name, uri, other));
+        }
+        return other;
+    }
+
+    /** Reckon reads the table's files itself, so it would show what the catalog means to hide. */
+    private void requireUnrestricted(String table, JsonNode loaded, JsonNode config) {
+        String planner = loaded.path("config").path(PLANNING).asString(setting(config, PLANNING, "client"));
+        JsonNode restrictions = loaded.path("read-restrictions");
+        JsonNode filter = restrictions.path("required-row-filter");
+        if (!planner.equalsIgnoreCase("client")) {
+            throw restricted(table, "plans the scans itself (%s is %s)".formatted(PLANNING, planner));
+        }
+        if (restrictions.hasNonNull("required-row-filter") && !filter.toString().matches(ALWAYS_TRUE)) {
+            throw restricted(table, "demands a row filter");
+        }
+        if (!restrictions.path("required-column-projections").isEmpty()) {
+            throw restricted(table, "demands that columns are masked");
+        }
+    }
+
+    private ReckonException restricted(String table, String demand) {
+        return new ReckonException(
+                DATA,
+                ("For %s, the catalog '%s' %s, which Reckon cannot follow. Start the coordinators with a token that may read"
+                                + " the whole table and plan its scans, or read a copy of the permitted rows.")
+                        .formatted(table, name, demand));
+    }
+
+    private JsonNode get(HttpClient client, String base, String path) throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + "/v1/" + path));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }

@@ -23,9 +23,9 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableScan;
+import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Projections;
@@ -77,7 +77,7 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
     /** @param id of the snapshot, or null for the file's current one */
     static TableSnapshot read(TableStore store, String name, String file, @Nullable String id) {
         return naming(file, () -> {
-            TableMetadata metadata = TableMetadataParser.read(new InMemoryInputFile(file, store.read(file)));
+            TableMetadata metadata = MetadataFile.parse(file, store.read(file));
             if (metadata.formatVersion() > LATEST_FORMAT) {
                 throw new ReckonException(
                         DATA,
@@ -121,7 +121,7 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
             List<TableFile> files = new ArrayList<>();
             IdentityHashMap<DeleteFile, PartitionDeletes> knownFiles = new IdentityHashMap<>();
             Map<List<PartitionDeletes>, List<PartitionDeletes>> knownLists = new HashMap<>();
-            Expression wanted = FileFilter.of(filter, unchangedColumns());
+            Expression wanted = FileFilter.of(filter, unchangedColumns(), TableUtil.formatVersion(scan.table()));
             // An imported file's bounds may be in another unit, or of a column that its partition overrides.
             boolean hasImports = scan.table().properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING);
             Map<Integer, Evaluator> partitions = new HashMap<>();
