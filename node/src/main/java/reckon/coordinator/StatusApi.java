@@ -120,11 +120,10 @@ record StatusApi(
 
     private Series series(Leadership leader) {
         return new Series(
-                services.majority()
-                        .read(LedgerView::warehouse)
+                majority.read(LedgerView::warehouse)
                         .map(WarehouseMark::warehouseId)
                         .orElse(null),
-                leader.publisher().asFarAsRecorded(services.majority().read(LedgerView::series)));
+                leader.publisher().asFarAsRecorded(majority.read(LedgerView::series)));
     }
 
     private ClusterStatus.Warehouse warehouse(Publisher publisher) {
