@@ -63,18 +63,13 @@ class KnownInputIssuesTest {
         site.close();
     }
 
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '~',
-            quoteCharacter = '`',
-            value = {
-                "a first record of words is taken for the header~Acme,Kiel/Beta,Ulm~2",
-                "a subtotal of a few records has no label~who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7~8"
-            })
-    void aFileWithTwoMeaningsIsReadAsMeantOrRefused(String bug, String text, int records) throws IOException {
-        write("a.csv", text);
+    @Test
+    void aSubtotalWithoutALabelIsNoRecord() throws IOException {
+        write("a.csv", "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7");
         int found = rows("a.csv");
-        ExpectedToFail.because(bug, () -> assertThat(found).isEqualTo(records));
+        ExpectedToFail.because(
+                "a record may have gaps, and happen to be a sum",
+                () -> assertThat(found).isEqualTo(8));
     }
 
     @Test
@@ -110,10 +105,6 @@ class KnownInputIssuesTest {
                     + "/t/*.parquet'");
             assertThat(sum.apply(", thousands = '.', decimal_separator = ',', delim = ','"))
                     .containsExactly("3750.0");
-            List<String> undeclared = sum.apply("");
-            ExpectedToFail.because(
-                    "beside commas, a point marks decimals",
-                    () -> assertThat(undeclared).containsExactly("3750.0"));
         }
     }
 
@@ -345,32 +336,6 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void aPriceWithFewerDecimalsThanTheSamplesCanBeJoinedBy() throws IOException {
-        for (int depot = 10; depot < 50; depot++) {
-            write(depot + ".csv", "id,price/" + depot + "," + (depot == 11 ? "12.5" : "19.99") + "/");
-        }
-        Source source = checked("FROM read_csv('*.csv') JOIN (VALUES (12.5), (19.99)) list(price) USING (price)");
-        Throwable failure = catchThrowable(() -> scan(source));
-        assertThat(Optional.ofNullable(failure).stream())
-                .allMatch(refusal -> refusal.toString().contains("other decimals"));
-        ExpectedToFail.because(
-                "no scan sees how the other side spells it",
-                () -> assertThat(failure).isNull());
-    }
-
-    @Test
-    void aMappingMayLeaveAFlagsOwnSpellingToElse() throws IOException {
-        write("a.csv", "id,paid/1,yes/2,no/");
-        Throwable failure = catchThrowable(
-                () -> checked("SELECT CASE paid WHEN 'yes' THEN 1 WHEN 'n' THEN 0 ELSE 0 END FROM 'a.csv'"));
-        assertThat(Optional.ofNullable(failure).stream())
-                .allMatch(refusal -> refusal.toString().contains("another way"));
-        ExpectedToFail.because(
-                "nothing shows that ELSE gives the same",
-                () -> assertThat(failure).isNull());
-    }
-
-    @Test
     void anImpossibleDayOfANamedMonthIsAReject() throws IOException {
         write("a.csv", "id,day/1,2027-01-04/2,30-Feb-2027/");
         Throwable failure =
@@ -418,30 +383,6 @@ class KnownInputIssuesTest {
         }
     }
 
-    @Test
-    void amountsWithABareZeroAndANaNMayBeGrouped() throws IOException {
-        write("a.csv", "id,amount/1,1.50/2,NaN/3,0/");
-        ExpectedToFail.because(
-                "0 and 0.00 could both occur",
-                () -> assertThatCode(() -> checked("SELECT DISTINCT * FROM 'a.csv'"))
-                        .doesNotThrowAnyException());
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
-            SELECT max(amount) FROM 'a.csv'
-            SELECT max(hex) FROM 'a.csv'
-            SELECT max(capital) FROM 'a.csv'
-            WITH RECURSIVE r AS (SELECT id, lower(paid) AS p FROM 'a.csv' UNION SELECT id, p FROM r) FROM r WHERE p = 'true'
-            """)
-    void textThatDuckDbWouldTypeIsNeverMisreadInSilence(String query) throws IOException {
-        write("a.csv", "id,paid,amount,hex,capital/1,t,9.5,9,100/2,f,10.25,10,200/3,t,.5e3,0x10,1E3/");
-        Throwable refusal = catchThrowable(() -> checked(query));
-        ExpectedToFail.because(
-                "neither such a number nor a formula in a whole statement is followed",
-                () -> assertThat(refusal).isNotNull());
-    }
-
     /** The first source of a query, as admission leaves it. */
     private Source checked(String query) {
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
@@ -451,7 +392,8 @@ class KnownInputIssuesTest {
                     new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
                     catalog::pin);
             pipeline.sources().forEach(each -> catalog.refuseCopies(each, true, _ -> true, files()));
-            return catalog.check(pipeline, pipeline.sources()).sources().getFirst();
+            catalog.check(pipeline.sources());
+            return pipeline.sources().getFirst();
         }
     }
 }

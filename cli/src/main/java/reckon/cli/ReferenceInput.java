@@ -8,7 +8,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +39,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.Spellings;
 import reckon.plan.StagePlan;
-import reckon.plan.Type;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.night.InputRecord;
@@ -53,7 +50,6 @@ import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.reference.ReferenceRun;
 import reckon.sql.script.Limits;
-import reckon.sql.write.SqlWriter;
 import reckon.task.SourceCopy;
 
 /**
@@ -132,7 +128,8 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         delivery.requireAllRead(pipeline.sources());
         List<Source> read = ReadFields.of(pipeline);
         Planning.refuseCopies(pipeline, read, catalog, delivery, files);
-        catalog.check(pipeline, read);
+        catalog.check(read);
+        catalog.requireDeclared(pipeline, read, sql);
     }
 
     @Override
@@ -214,18 +211,8 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                     SourceCopy.write(rootOf(source), source, file, read, filter, timeZone, copy);
                     return Sql.glob(copy.toString());
                 });
-        List<Column> own = new ArrayList<>(all);
-        for (Column column : all) {
-            for (Column spellings :
-                    Lists.filter(all, other -> Spellings.columnOf(other.name()).equals(Optional.of(column.name())))) {
-                own.remove(spellings);
-                if (read.contains(spellings)) {
-                    requireOneSpellingEach(files, column, spellings);
-                }
-            }
-        }
         String select = Sql.commas(
-                own,
+                all,
                 column -> "CAST(%s AS %s) AS %s"
                         .formatted(
                                 !files.isEmpty() && read.contains(column) ? "c" + column.id() : "NULL",
@@ -235,29 +222,6 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 + (files.isEmpty()
                         ? " LIMIT 0)"
                         : " FROM read_parquet(" + Sql.list(files) + ", hive_partitioning = false))");
-    }
-
-    private void requireOneSpellingEach(List<String> files, Column column, Column spellings) {
-        Expr least = Expr.call("min", Type.VARCHAR, spellings.ref());
-        Expr greatest = Expr.call("max", Type.VARCHAR, spellings.ref());
-        String query = "SELECT %s FROM read_parquet(%s, hive_partitioning = false) GROUP BY %s HAVING %s LIMIT 1"
-                .formatted(
-                        SqlWriter.expression(Spellings.refusal(column.name(), column.type(), least, greatest), 0),
-                        Sql.list(files),
-                        SqlWriter.expression(Spellings.numberIn(spellings.ref()), 0),
-                        SqlWriter.expression(Spellings.differ(least, greatest), 0));
-        int threads = Runtime.getRuntime().availableProcessors();
-        try (Connection connection = Databases.open(
-                        new Databases.Settings(threads, 0, copies.resolve("spill"), timeZone, List.of(copies), ""));
-                Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(query)) {
-            if (result.next()) {
-                throw new ReckonException(ReckonException.Kind.DATA, result.getString(1));
-            }
-        } catch (SQLException e) {
-            throw new ReckonException(
-                    ReckonException.Kind.TRANSIENT, "Cannot read the copy of the input: " + e.getMessage(), e);
-        }
     }
 
     @Override

@@ -20,6 +20,12 @@ public record Pipeline(
         this(sources, steps, nextColumnId, List.of(), List.of());
     }
 
+    /** Whether it draws numbers or has a unique index. */
+    public boolean bills() {
+        return !indexes.isEmpty()
+                || steps.stream().flatMap(step -> step.body().operators()).anyMatch(Rel.Numbering.class::isInstance);
+    }
+
     public Pipeline withSources(List<Source> newSources) {
         return new Pipeline(newSources, steps, nextColumnId, indexes, claimed);
     }

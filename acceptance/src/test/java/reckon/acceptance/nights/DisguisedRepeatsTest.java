@@ -74,7 +74,8 @@ class DisguisedRepeatsTest {
 
     @Test
     void inAnotherTimeZone() {
-        String lines = "FROM read_csv('events/*.csv', types = {seen: 'TIMESTAMPTZ'}) WHERE seen::DATE = $day";
+        String lines =
+                "FROM read_csv('events/*.csv', types = {seen: 'TIMESTAMPTZ', amount: 'DECIMAL(12,2)'}) WHERE seen::DATE = $day";
         String seen = "SELECT *, TIMESTAMP '2027-01-04 10:00' AS seen FROM (%s)";
         office.write("events/north.csv", seen.formatted(MONDAY));
         bill(lines);
@@ -99,13 +100,14 @@ class DisguisedRepeatsTest {
     void throughAnotherOptionOfItsReader() {
         office.write("events/north.csv", "SELECT *, NULL AS note FROM (" + MONDAY + ")");
         bill(OF_THE_DAY);
-        assertRefused("FROM read_csv('events/*.csv', nullstr = 'NA') WHERE day = $day");
+        assertRefused(
+                "FROM read_csv('events/*.csv', types = {amount: 'DECIMAL(12,2)'}, nullstr = 'NA') WHERE day = $day");
     }
 
     @Test
     void exportedAgainOrSavedByASpreadsheetOrAsAnotherBatch() throws IOException {
         String lines = """
-                SELECT shipment, customer, amount FROM read_csv('sent/**/*.csv') WHERE day = $day
+                SELECT shipment, customer, amount FROM read_csv('sent/**/*.csv', types = {amount: 'DECIMAL(12,2)'}) WHERE day = $day
                 QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY batch DESC) = 1""";
         String export = "SELECT *, '2027-01-05 %s' AS exported_at, '%s' AS express FROM (%s)";
         office.write("sent/batch=1/a.csv", export.formatted("01:00:00", "true", MONDAY));

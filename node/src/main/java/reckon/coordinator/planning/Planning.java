@@ -106,7 +106,11 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 return read;
             });
             try {
-                Pipeline checked = delivery.withComparedCopies(catalog.check(pipeline, read));
+                catalog.check(read);
+                if (!published.concernsAnEarlierRun()) {
+                    catalog.requireDeclared(pipeline, read, request.sql());
+                }
+                Pipeline checked = delivery.withComparedCopies(pipeline);
                 try (SampledStatistics statistics =
                         laps.time("samples", () -> SampledStatistics.of(read, samples::of))) {
                     return laps.time("planning", () -> work.apply(new Planning(checked, statistics, options)));

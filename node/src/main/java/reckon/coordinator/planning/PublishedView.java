@@ -114,6 +114,11 @@ public final class PublishedView implements EarlierRuns {
         return runs.find(key).isPresent();
     }
 
+    /** Whether the request repeats or rebuilds a run, which keeps the rules that it was admitted under. */
+    boolean concernsAnEarlierRun() {
+        return isRepeat() || buildsClaims || rebuilt != null;
+    }
+
     boolean buildsClaims() {
         return buildsClaims;
     }

@@ -23,6 +23,7 @@ import reckon.input.site.LocalSite;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Type;
+import reckon.planner.rewrite.column.ReadFields;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
@@ -305,9 +306,9 @@ class FolderPruningTest {
     @Test
     void aDoubtDoesNotRefuseARunThatExists() throws IOException {
         checksUses = true;
-        Files.writeString(input.resolve("a.csv"), "id,express\n1,t\n2,f\n");
-        String query = "FROM 'a.csv' WHERE express = 'true'";
-        assertThatThrownBy(() -> pinned(query)).hasMessageContaining("another way");
+        Files.writeString(input.resolve("a.csv"), "id,kg\n1,9\n2,1e3\n");
+        String query = "FROM 'a.csv'";
+        assertThatThrownBy(() -> pinned(query)).hasMessageContaining("Declare");
         earlier = List.of("a.csv");
         assertThat(namesIn(pinned(query))).isEqualTo("a.csv");
     }
@@ -470,9 +471,11 @@ class FolderPruningTest {
             catalog.keepKeyTypes(firstPlan);
             var bound = new FolderPruning(catalog, sql, "UTC", countsFiles)
                     .bind((foresee, sources) -> Binder.bind("p", sql, settings, foresee, sources), catalog::pin);
-            return (checksUses ? catalog.check(bound, bound.sources()) : bound)
-                    .sources()
-                    .getFirst();
+            if (checksUses) {
+                catalog.check(bound.sources());
+                catalog.requireDeclared(bound, ReadFields.of(bound), sql);
+            }
+            return bound.sources().getFirst();
         }
     }
 

@@ -110,7 +110,6 @@ public final class Rewriter {
 
     private void reduceCost() {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
-        run(CheckSpellings::apply);
         run(SkipUnwantedValues::apply);
         run(Rule.LOOK_UP_CLAIMS, LookUpClaims::apply);
         run(Rule.RANK_BEFORE_JOIN, RankBeforeJoin::apply);

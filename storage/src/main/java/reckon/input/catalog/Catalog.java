@@ -64,7 +64,7 @@ public final class Catalog implements AutoCloseable {
     private boolean lends = true;
     private final UntypedColumns untyped = new UntypedColumns();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
-    private final DoubtfulColumns doubts = new DoubtfulColumns(csv, this::pin, pinned::put);
+    private final Map<SourceSpec, UndeclaredColumns> undeclared = new HashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> delivered = new ConcurrentHashMap<>();
     private final Map<SourceSpec, HivePartitions.Keys> folderKeys = new ConcurrentHashMap<>();
@@ -426,9 +426,8 @@ public final class Catalog implements AutoCloseable {
      * Refuses a pipeline that would take a column for something else than the files hold.
      *
      * @param read its sources, with only the fields that it reads
-     * @return the pipeline, whose scans also watch the values that could show such a mistake
      */
-    public synchronized Pipeline check(Pipeline pipeline, List<Source> read) {
+    public synchronized void check(List<Source> read) {
         for (Source source : read) {
             Conflicts.refuseColumns(
                     examples.getOrDefault(source.spec(), List.of()),
@@ -436,14 +435,28 @@ public final class Catalog implements AutoCloseable {
         }
         try {
             untyped.refuseMisread();
-            doubts.refuseIn(pipeline);
         } catch (ReckonException e) {
             // A run that exists was admitted, if by a release with fewer doubts, and its repeat must be answered.
             if (!runExists()) {
                 throw e;
             }
         }
-        return doubts.withSpellings(pipeline, read);
+    }
+
+    /**
+     * Refuses a new pipeline that leaves too much to a guess. A run that exists was admitted, if by a release with fewer
+     * doubts, and its repeat must be answered.
+     *
+     * @param read its sources, with only the fields that it reads
+     */
+    public synchronized void requireDeclared(Pipeline pipeline, List<Source> read, String sql) {
+        List<String> refusals = read.stream()
+                .filter(source -> undeclared.containsKey(source.spec()))
+                .flatMap(source -> undeclared.get(source.spec()).refusals(source, pipeline.bills(), sql))
+                .toList();
+        if (!refusals.isEmpty() && !runExists()) {
+            throw new ReckonException(USAGE, String.join("\n", refusals));
+        }
     }
 
     /**
@@ -535,15 +548,19 @@ public final class Catalog implements AutoCloseable {
         List<Source.Field> fields = SharedFields.of(
                 spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)), withoutType);
         untyped.note(spec, withoutType);
-        doubts.noteKeys(spec, HivePartitions.numbersAsText(keyed, others, partitions, options));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);
             csv.put(spec, admission);
-            doubts.noteColumns(spec, admission);
             CsvHints.keep(admission, dialect);
             files = admission.files();
         }
+        undeclared.put(
+                spec,
+                new UndeclaredColumns(
+                        options,
+                        Optional.ofNullable(csv.get(spec)),
+                        HivePartitions.guessesOf(keyed, others, partitions, options)));
         dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
         return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
     }

@@ -4,22 +4,22 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reckon.input.csv.CsvColumn;
+import reckon.input.csv.CsvDialect;
 import reckon.input.csv.CsvSource;
-import reckon.input.csv.TextReason;
-import reckon.input.csv.TextReason.Content;
-import reckon.input.csv.Unsampled;
 import reckon.input.site.CsvVoters;
 import reckon.input.site.Layout;
-import reckon.input.text.Notation;
-import reckon.input.text.TypeDetection;
+import reckon.input.text.Content;
+import reckon.input.text.Guess;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Type;
@@ -28,23 +28,20 @@ import reckon.sql.Sql;
 /** The CSV files of one source, once its columns are settled. */
 final class CsvAdmission {
 
+    private static final List<Content> RANKS =
+            List.of(Content.CODES, Content.NUMBERS, Content.VALUES, Content.WORDS, Content.NOTHING);
+
     private final List<AgreedFile> surveyed;
     private final List<Source.Field> fields;
-    private final Map<String, TextReason> reasons = new LinkedHashMap<>();
-
-    /** By name, the columns of numbers that two files spell differently, and so may hold codes. */
-    private final Map<String, String> merged = new LinkedHashMap<>();
-
-    /** By name, the detected columns whose type other values than the sample's may put in doubt, with its fractions. */
-    private final Map<String, List<String>> open = new LinkedHashMap<>();
+    private final Map<String, List<Layout.Field>> votes;
+    private final Map<String, Guess> guesses = new LinkedHashMap<>();
 
     /** @param surveyed as the sites described them */
     CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields, ReadOptions options) {
         this.surveyed = surveyed;
         this.fields = fields;
         long bare = surveyed.stream()
-                .filter(file ->
-                        Objects.requireNonNull(file.layout().csv()).header().isEmpty())
+                .filter(file -> dialectOf(file).header().isEmpty())
                 .count();
         CsvSource.check(
                 AgreedFile.examples(surveyed).stream()
@@ -52,79 +49,66 @@ final class CsvAdmission {
                         .toList(),
                 bare * 2 <= surveyed.size(),
                 options);
-        Map<String, List<Layout.Field>> votes = CsvVoters.votesOf(surveyed);
-        fields.stream()
-                .filter(field -> field.type().equals(Type.VARCHAR))
-                .forEach(field -> reasonOf(votes.getOrDefault(Layout.keyOf(field.name()), List.of()))
-                        .ifPresent(reason -> reasons.put(field.name(), reason)));
-        for (Source.Field field : fields) {
-            List<String> fractions = votes.getOrDefault(Layout.keyOf(field.name()), List.of()).stream()
-                    .flatMap(vote -> vote.fractions().stream())
-                    .toList();
-            List<String> spellings = TypeDetection.namesakes(fractions, '.');
-            boolean mayBeCodes = !field.type().equals(Type.VARCHAR)
-                    && !fractions.isEmpty()
-                    && fractions.stream().noneMatch(Unsampled.NO_CODE);
-            TextReason reason = reasons.get(field.name());
-            if (mayBeCodes || (reason != null && reason.content() == Content.NOTHING)) {
-                open.put(field.name(), fractions.stream().distinct().toList());
-            }
-            if (mayBeCodes && !spellings.isEmpty()) {
-                merged.put(
-                        field.name(),
-                        "The column " + Sql.identifier(field.name()) + " has " + spellings.getFirst()
-                                + " in one file and " + spellings.getLast() + " in another, and was detected as "
-                                + field.type()
-                                + ". If it holds amounts, declare its type, such as DECIMAL(12,2), with the option types.");
-            }
-        }
+        votes = CsvVoters.votesOf(surveyed);
+        fields.forEach(field -> guessOf(field).ifPresent(guess -> guesses.put(field.name(), guess)));
     }
 
-    /** Codes in one file show what the column is. Words alone are strays if another file has only numbers. */
-    private static Optional<TextReason> reasonOf(List<Layout.Field> votes) {
-        boolean typed = votes.stream().anyMatch(vote -> !vote.type().equals(Type.VARCHAR));
-        List<Content> ranks =
-                List.of(Content.CODES, Content.OTHER_SPELLING, Content.VALUES, Content.WORDS, Content.NOTHING);
-        return votes.stream()
-                .map(Layout.Field::whyText)
-                .filter(Objects::nonNull)
-                .min(Comparator.comparingInt(reason -> ranks.indexOf(reason.content())))
-                .map(reason -> new TextReason(
-                        typed && reason.content() == Content.WORDS ? Content.VALUES : reason.content(),
-                        reason.fact(),
-                        notationsOf(votes)));
+    private List<Layout.Field> votesOn(Source.Field field) {
+        return votes.getOrDefault(Layout.keyOf(field.name()), List.of());
     }
 
-    /** None if one file has other texts. The files in which Reckon found the type may write its values in their own way. */
-    private static List<Notation> notationsOf(List<Layout.Field> votes) {
-        List<List<Notation>> ofTexts = votes.stream()
-                .filter(vote -> vote.votes() > 0)
-                .flatMap(vote -> Stream.ofNullable(vote.whyText()))
-                .map(TextReason::notations)
+    /** Codes in one file show what a text is. Anything else is astray if another file has only values. */
+    private Optional<Guess> guessOf(Source.Field field) {
+        boolean isText = field.type().equals(Type.VARCHAR);
+        List<Guess> all = votesOn(field).stream()
+                .filter(vote -> isText || !vote.type().equals(Type.VARCHAR))
+                .sorted(Comparator.comparing(vote -> !vote.type().equals(Type.VARCHAR)))
+                .flatMap(vote -> Stream.ofNullable(vote.guess()))
                 .toList();
-        if (ofTexts.contains(List.<Notation>of())) {
-            return List.of();
-        }
-        Set<Notation> all = new LinkedHashSet<>();
-        ofTexts.forEach(all::addAll);
-        List<Type> types = Lists.map(votes, Layout.Field::type);
-        if (all.remove(Notation.NAN) && (types.contains(Type.BIGINT) || all.isEmpty())) {
-            all.add(
-                    types.contains(Type.DOUBLE) && all.isEmpty()
-                            ? new Notation(Notation.Kind.NUMBER, "1.0")
-                            : Notation.PLAIN_NUMBER);
-        }
-        return List.copyOf(all);
+        Type typed = likeliestTypeOf(field);
+        Content ofOthers = typed.isExact() || typed.isFloatingPoint() ? Content.NUMBERS : Content.VALUES;
+        return all.stream()
+                .min(Comparator.comparingInt(guess -> RANKS.indexOf(guess.content())))
+                .map(guess -> new Guess(
+                        isText
+                                        && !typed.equals(Type.VARCHAR)
+                                        && guess.content().compareTo(ofOthers) > 0
+                                        && guess.content() != Content.CODES
+                                ? ofOthers
+                                : guess.content(),
+                        guess.fact(),
+                        all.stream()
+                                .flatMap(each -> each.samples().stream())
+                                .distinct()
+                                .toList()));
+    }
+
+    /** For a text, the type that some of the files show, if any. */
+    Type likeliestTypeOf(Source.Field field) {
+        return Stream.concat(Stream.of(field.type()), votesOn(field).stream().map(Layout.Field::type))
+                .filter(type -> !type.equals(Type.VARCHAR))
+                .findFirst()
+                .orElse(Type.VARCHAR);
     }
 
     /** As a scan of their rows needs them. */
     List<AgreedFile> files() {
-        return withLayouts(layout -> CsvSource.settle(layout, fields));
+        return withLayouts(this::settled);
     }
 
     /** As a scan of their rejects needs them. */
     List<AgreedFile> rejects() {
-        return withLayouts(layout -> CsvSource.listingRejects(CsvSource.settle(layout, fields)));
+        return withLayouts(layout -> CsvSource.listingRejects(settled(layout)));
+    }
+
+    private Layout settled(Layout layout) {
+        return CsvSource.settle(
+                layout,
+                fields,
+                guesses.keySet().stream()
+                        .filter(name -> guesses.get(name).content() == Content.NOTHING)
+                        .map(Layout::keyOf)
+                        .collect(Collectors.toSet()));
     }
 
     private List<AgreedFile> withLayouts(UnaryOperator<Layout> change) {
@@ -145,16 +129,57 @@ final class CsvAdmission {
                 + " are " + Sql.commas(fields, field -> Sql.identifier(field.name())) + ".";
     }
 
-    Map<String, List<String>> openColumns() {
-        return open;
-    }
-
-    Map<String, String> possibleCodes() {
-        return merged;
+    /** By name. */
+    Map<String, Guess> guesses() {
+        return guesses;
     }
 
     /** By name, for the columns that were detected as text. */
-    Map<String, TextReason> reasonsForText() {
+    Map<String, Guess> reasonsForText() {
+        Map<String, Guess> reasons = new LinkedHashMap<>(guesses);
+        fields.stream()
+                .filter(field -> !field.type().equals(Type.VARCHAR))
+                .forEach(field -> reasons.remove(field.name()));
         return reasons;
+    }
+
+    List<Source.Field> declared() {
+        Set<String> keys = keysOf(AgreedFile.examples(surveyed), CsvColumn::declared);
+        return Lists.filter(fields, field -> keys.contains(Layout.keyOf(field.name())));
+    }
+
+    /**
+     * Empty unless a first line may be a record: it has words above words, and no other header and no name has one of them.
+     *
+     * @param names those in the pipeline's text, in lower case
+     */
+    Optional<String> doubtfulHeader(Set<String> names) {
+        List<AgreedFile> files = AgreedFile.examples(surveyed);
+        List<AgreedFile> doubtful =
+                Lists.filter(files, file -> Boolean.TRUE.equals(dialectOf(file).headsOnlyWords()));
+        Set<String> sure = keysOf(
+                Lists.filter(files, file -> !Boolean.TRUE.equals(dialectOf(file).headsOnlyWords())), _ -> true);
+        return doubtful.stream()
+                .filter(file -> keysOf(List.of(file), _ -> true).stream()
+                        .noneMatch(key -> names.contains(key) || sure.contains(key)))
+                .findFirst()
+                .map(file ->
+                        ("%s: its first line %s can be a header or a record, since it has only words above words and the"
+                                        + " pipeline names none of them. Give read_csv header = true or header = false.")
+                                .formatted(
+                                        file.file().path(),
+                                        Sql.literal(dialectOf(file).header().strip())));
+    }
+
+    private static Set<String> keysOf(List<AgreedFile> files, Predicate<CsvColumn> which) {
+        return files.stream()
+                .flatMap(file -> dialectOf(file).columns().stream())
+                .filter(which)
+                .map(column -> Layout.keyOf(column.name()))
+                .collect(Collectors.toSet());
+    }
+
+    private static CsvDialect dialectOf(AgreedFile file) {
+        return Objects.requireNonNull(file.layout().csv());
     }
 }

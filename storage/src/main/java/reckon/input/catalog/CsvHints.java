@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import reckon.input.csv.TextReason;
+import reckon.input.text.Guess;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 
@@ -20,13 +20,15 @@ public final class CsvHints {
     /** Starts the keys of {@link Source#dialect} that say why a column is text. */
     private static final String REASON = "text.";
 
-    static final String ADVICE = "Declare the type with the option types, and say how values are written with nullstr,"
-            + " decimal_separator, thousands or dateformat.";
+    private static final String ADVICE =
+            "Declare the type with the option types, and say how values are written with nullstr,"
+                    + " decimal_separator, thousands or dateformat.";
 
     private CsvHints() {}
 
     static void keep(CsvAdmission source, Map<String, String> dialect) {
-        source.reasonsForText().forEach((column, reason) -> dialect.put(REASON + column, reason.sentence(column)));
+        source.reasonsForText()
+                .forEach((column, guess) -> dialect.put(REASON + column, UndeclaredColumns.sentence(column, guess)));
     }
 
     /** A task's failure. If it is a cast of the very value that made a column text, with that value's place. */
@@ -66,14 +68,14 @@ public final class CsvHints {
         Matcher place = LINE.matcher(message);
         int line = place.find() ? Integer.parseInt(place.group(1)) - 1 : 0;
         List<String> lines = sql.lines().toList();
-        Comparator<Map.Entry<String, TextReason>> nearest =
+        Comparator<Map.Entry<String, Guess>> nearest =
                 Comparator.comparingInt(column -> distance(column.getKey(), lines, line));
         return sources.stream()
                 .flatMap(source -> source.reasonsForText().entrySet().stream())
                 .sorted(nearest.thenComparing(column -> column.getValue().content()))
                 .filter(column -> distance(column.getKey(), lines, line) < Integer.MAX_VALUE)
                 .limit(MAX_HINTS)
-                .map(column -> column.getValue().sentence(column.getKey()))
+                .map(column -> UndeclaredColumns.sentence(column.getKey(), column.getValue()))
                 .reduce(String::concat)
                 .map(reasons -> reasons + ADVICE)
                 .orElse("");

@@ -17,12 +17,12 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.input.site.Layout;
 import reckon.input.text.Exact;
+import reckon.input.text.Guess;
 import reckon.input.text.Spelling;
 import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
@@ -42,9 +42,6 @@ public final class HivePartitions {
 
     /** As Hive and Spark, DuckDB and Trino write a NULL. */
     private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "null");
-
-    private static final Predicate<String> NUMBER =
-            Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?").asMatchPredicate();
 
     private static final List<Type> DETECTED = Stream.of(Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ)
             .map(Type::of)
@@ -212,43 +209,34 @@ public final class HivePartitions {
         return typed(values, options);
     }
 
-    /** By name, the keys that are detected as text though they are numbers, as {@code 9.0} or beside {@code unknown}, and why. */
-    static Map<String, String> numbersAsText(
+    /** By name, for the undeclared keys whose type is in doubt and that no file stores. */
+    static Map<String, Guess> guessesOf(
             List<AgreedFile> files,
             Map<String, Set<String>> ofOtherFolders,
             List<Source.Field> keys,
             ReadOptions options) {
-        Map<String, String> reasons = new HashMap<>();
+        Map<String, Guess> guesses = new HashMap<>();
         for (Source.Field key : keys) {
-            if (key.type().equals(Type.VARCHAR)
-                    && options.flag("hive_types_autocast", true)
-                    && options.fields("hive_types").stream()
-                            .noneMatch(field -> field.name().equalsIgnoreCase(key.name()))
+            if (!new KeyTypes(options).isDeclared(key.name())
                     && files.getFirst().layout().positionOf(key.name()) < 0) {
                 List<String> values = Stream.concat(
                                 files.stream()
                                         .map(file -> keysOf(file.file().path()).getOrDefault(key.name(), "NULL")),
                                 ofOtherFolders.getOrDefault(key.name(), Set.of()).stream()
                                         .sorted())
-                        .map(HivePartitions::decode)
                         .distinct()
                         .filter(value -> !NULLS.contains(value))
+                        .map(HivePartitions::decode)
                         .toList();
-                List<String> others = values.stream().filter(NUMBER.negate()).toList();
-                if (others.size() * 2 <= values.size()
-                        && others.stream().allMatch(value -> value.matches("|\\D{2,}"))) {
-                    values.stream()
-                            .filter(value -> !value.matches("-?\\d+"))
-                            .findFirst()
-                            .ifPresent(value -> reasons.put(
-                                    key.name(),
-                                    "The column " + Sql.identifier(key.name())
-                                            + " is text, since a folder gives it the value " + Sql.literal(value)
-                                            + ". Declare its type with hive_types."));
-                }
+                Guess.of(
+                                values,
+                                key.type(),
+                                Spelling.PLAIN,
+                                () -> "a folder gives it the value " + Sql.literal(Guess.telling(values)))
+                        .ifPresent(guess -> guesses.put(key.name(), guess));
             }
         }
-        return reasons;
+        return guesses;
     }
 
     private static List<Source.Field> typed(SortedMap<String, SortedSet<String>> values, ReadOptions options) {

@@ -17,6 +17,7 @@ import reckon.columns.Memory;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.text.Content;
 import reckon.input.text.Exact;
 import reckon.input.text.TextType;
 import reckon.parquet.Utf8;
@@ -55,6 +56,9 @@ final class ColumnReader {
     }
 
     Vector read(int[] rows, int count, Misfits misfits) {
+        if (Boolean.TRUE.equals(column.unsampled())) {
+            reportNumbers(rows, count, misfits);
+        }
         records.locate(rows, count, position);
         if (type.equals(Type.VARCHAR)) {
             Vector words = count < LEAST_ROWS_OF_WORDS ? null : words(count);
@@ -80,6 +84,21 @@ final class ColumnReader {
         }
         Vector.Longs usual = new Vector.Longs(values, nulls);
         return allUsual ? usual : withUnusual(rows, usual, misfits);
+    }
+
+    /** The column would not be text if the sample had had one of them. */
+    private void reportNumbers(int[] rows, int count, Misfits misfits) {
+        for (int i = 0; i < count; i++) {
+            if (records.field(rows[i], position, false) != null
+                    && Content.isNumber(textOf(rows[i]).strip())) {
+                report(
+                        rows[i],
+                        misfits,
+                        " stands in the column " + Sql.identifier(column.name())
+                                + ", which had no value in the sample and so is text, where 9 is more than 10."
+                                + " Declare its type with the option types, as VARCHAR if text is meant");
+            }
+        }
     }
 
     private @Nullable Vector words(int count) {

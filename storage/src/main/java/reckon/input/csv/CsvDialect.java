@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param header its line as it stands in the file, with its line break if it has one; empty if there is no header
  * @param startsWithWords whether its first line is taken for a record only because it has none of the declared names
+ * @param headsOnlyWords whether its first line is taken for the header only because it has no number
  * @param skipped the names in a header that the option skip passes, or none if it passes a record in that place
  * @param firstRecord where the records start in the text
  */
@@ -15,6 +16,7 @@ public record CsvDialect(
         Syntax syntax,
         String header,
         boolean startsWithWords,
+        @Nullable Boolean headsOnlyWords,
         @Nullable List<String> skipped,
         int firstRecord,
         List<CsvColumn> columns,
@@ -50,7 +52,15 @@ public record CsvDialect(
     }
 
     CsvDialect with(List<CsvColumn> otherColumns) {
-        return new CsvDialect(syntax, header, startsWithWords, skipped, firstRecord, List.copyOf(otherColumns), rules);
+        return new CsvDialect(
+                syntax,
+                header,
+                startsWithWords,
+                headsOnlyWords,
+                skipped,
+                firstRecord,
+                List.copyOf(otherColumns),
+                rules);
     }
 
     CsvDialect listingRejects() {
@@ -63,6 +73,6 @@ public record CsvDialect(
                 rules.escape,
                 rules.onlyRecords,
                 rules.numberOptions);
-        return new CsvDialect(syntax, header, startsWithWords, skipped, firstRecord, columns, listing);
+        return new CsvDialect(syntax, header, startsWithWords, headsOnlyWords, skipped, firstRecord, columns, listing);
     }
 }

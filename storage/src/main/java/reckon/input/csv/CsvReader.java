@@ -40,7 +40,7 @@ public final class CsvReader {
         ByteRange range = new ByteRange(startOf(split.firstPiece()), startOf(split.endPiece()));
         return listsRejects()
                 ? new RejectRows(pinned.path(), file, range, dialect, wanted, queries)
-                : new CsvRows(pinned.path(), file, range, dialect, wanted, queries, _ -> {});
+                : new CsvRows(file, range, dialect, wanted, queries, _ -> {});
     }
 
     private boolean listsRejects() {

@@ -5,8 +5,6 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -20,7 +18,6 @@ import reckon.input.scan.Kept;
 import reckon.input.scan.StoredColumn;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
-import reckon.plan.Spellings;
 import reckon.plan.Type;
 
 /** The good rows of a range of a CSV file. A bad one fails the scan with its line, or is left out as a reject. */
@@ -39,9 +36,6 @@ final class CsvRows implements FileRows {
     private final SortedMap<Integer, ColumnReader> checked = new TreeMap<>();
 
     private final List<ColumnReader> checkedIfDropped = new ArrayList<>();
-    private final Map<Integer, Unsampled> watched = new TreeMap<>();
-    /** By their places among the wanted columns. */
-    private final Map<Integer, NumberSpellings> spellings = new TreeMap<>();
 
     /** Those that were read, or checked, in this window. */
     private final BitSet converted = new BitSet();
@@ -57,7 +51,6 @@ final class CsvRows implements FileRows {
 
     /** @param rejected is told of each reject once */
     CsvRows(
-            String path,
             CsvFile file,
             ByteRange range,
             CsvDialect dialect,
@@ -79,19 +72,11 @@ final class CsvRows implements FileRows {
         List<CsvColumn> columns = dialect.columns();
         for (StoredColumn each : wanted) {
             CsvColumn column = columns.get(each.position());
-            if (Spellings.columnOf(each.name())
-                    .filter(column.name()::equalsIgnoreCase)
-                    .isPresent()) {
-                spellings.put(readers.size(), new NumberSpellings(records, column, each.position(), path));
-            }
             readers.add(new ColumnReader(records, column, each.position(), each.type(), queries));
         }
         for (int position = 0; position < columns.size(); position++) {
             CsvColumn column = columns.get(position);
             Type type = column.type();
-            if (column.watched() != null) {
-                watched.put(position, new Unsampled(column, position, column.watched()));
-            }
             // A line of totals has its label in the first column.
             if (type != null
                     && (storesRejects() || column.declared() || (position == 0 && !type.equals(Type.VARCHAR)))) {
@@ -195,15 +180,8 @@ final class CsvRows implements FileRows {
 
     @Override
     public Vector read(int column, int[] rows, int count) {
-        NumberSpellings spelt = spellings.get(column);
-        if (spelt != null) {
-            return spelt.read(rows, count);
-        }
         int position = wanted.get(column).position();
         converted.set(position);
-        Optional.ofNullable(watched.get(position))
-                .flatMap(values -> values.among(records, rows, count))
-                .ifPresent(this::fail);
         if (dialect.rules().escape() == null) {
             SparkEscapes.among(records, position, rows, count).ifPresent(this::fail);
         }

@@ -197,13 +197,18 @@ public final class CsvSource {
         }
     }
 
-    /** The layout as a scan needs it: with the source's types, and without what only admission needs. */
-    public static Layout settle(Layout layout, List<Source.Field> fields) {
+    /**
+     * The layout as a scan needs it: with the source's types, and without what only admission needs.
+     *
+     * @param unsampled the keys of the columns in which the sample had no value
+     */
+    public static Layout settle(Layout layout, List<Source.Field> fields, Set<String> unsampled) {
         Map<String, Type> types = new HashMap<>();
         fields.forEach(field -> types.put(Layout.keyOf(field.name()), field.type()));
         CsvDialect dialect = Objects.requireNonNull(layout.csv());
         List<CsvColumn> columns = dialect.columns().stream()
                 .map(column -> column.with(types.get(Layout.keyOf(column.name())), column.spelling()))
+                .map(column -> unsampled.contains(Layout.keyOf(column.name())) ? column.asUnsampled() : column)
                 .toList();
         return new Layout(
                 columns.stream()
@@ -211,44 +216,6 @@ public final class CsvSource {
                         .toList(),
                 new TreeMap<>(),
                 dialect.with(columns));
-    }
-
-    /** @param watched by a column's key, as for {@link CsvColumn} */
-    public static Layout watching(Layout settled, Map<String, List<String>> watched, Set<String> onlyGrouped) {
-        CsvDialect dialect = Objects.requireNonNull(settled.csv());
-        return new Layout(
-                settled.fields(),
-                settled.options(),
-                dialect.with(Lists.map(
-                        dialect.columns(),
-                        column -> new CsvColumn(
-                                column.name(),
-                                column.type(),
-                                column.declared(),
-                                column.neverNull(),
-                                column.spelling(),
-                                watched.get(Layout.keyOf(column.name())),
-                                onlyGrouped.contains(Layout.keyOf(column.name())),
-                                column.inWholeStatement()))));
-    }
-
-    /** The keys of the columns that were detected as numbers. */
-    public static List<String> detectedNumbers(Layout settled) {
-        return Objects.requireNonNull(settled.csv()).columns().stream()
-                .filter(CsvColumn::isDetectedNumber)
-                .map(column -> Layout.keyOf(column.name()))
-                .toList();
-    }
-
-    /** @param keys of the columns that a statement which runs whole reads */
-    public static Layout forWholeStatement(Layout settled, Set<String> keys) {
-        CsvDialect dialect = Objects.requireNonNull(settled.csv());
-        return new Layout(
-                settled.fields(),
-                settled.options(),
-                dialect.with(Lists.map(
-                        dialect.columns(),
-                        column -> keys.contains(Layout.keyOf(column.name())) ? column.forWholeStatement() : column)));
     }
 
     /** The layout by which a scan of the same file gives its rejects, as {@link #REJECT_FIELDS}. */

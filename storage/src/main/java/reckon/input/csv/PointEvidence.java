@@ -16,7 +16,7 @@ import reckon.plan.Type;
 
 /**
  * What the start of a file shows about the point in {@code 1.250}. Only a valid value of the column itself settles that it
- * marks decimals, and none does against a column with decimal commas.
+ * marks decimals, and none does against a column with decimal commas. A type without room for three decimals always needs an option.
  */
 record PointEvidence(CsvDialect dialect, CsvFile.Head head, HeadRecords records, CsvOptions options) {
     private static final Predicate<String> DECIMAL_POINT = field("-?\\d+\\.\\d+");
@@ -48,7 +48,7 @@ record PointEvidence(CsvDialect dialect, CsvFile.Head head, HeadRecords records,
                                     .isPresent()
                             && hasSmallWholeNumber(position)
                     ? PointDoubt.ALWAYS
-                    : PointDoubt.NONE;
+                    : PointDoubt.IF_IT_WOULD_FIT;
         }
         if (inAnyColumn(position -> shows(position, WITH_COMMA, _ -> true))) {
             return _ -> PointDoubt.ALWAYS;
@@ -59,7 +59,7 @@ record PointEvidence(CsvDialect dialect, CsvFile.Head head, HeadRecords records,
         return position -> {
             TextType own = TextType.of(typeOf(position).orElse(Type.DOUBLE), options.spelling(), true);
             if (shows(position, WITH_POINT, text -> own.read(text).isPresent())) {
-                return PointDoubt.NONE;
+                return PointDoubt.IF_IT_WOULD_FIT;
             }
             // Weights in grams have three decimals throughout, and such a type says that they are expected.
             boolean expected = typeOf(position)

@@ -41,7 +41,7 @@ final class RejectRows implements FileRows {
             Queries queries) {
         this.path = path;
         this.wanted = wanted;
-        good = new CsvRows(path, file, range, dialect, List.of(), queries, window::add);
+        good = new CsvRows(file, range, dialect, List.of(), queries, window::add);
         lines = file.lines(dialect.syntax());
     }
 

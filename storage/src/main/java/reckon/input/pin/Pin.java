@@ -17,7 +17,6 @@ import reckon.input.types.Widening;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec.Format;
-import reckon.plan.Spellings;
 import reckon.plan.Type;
 import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
@@ -74,14 +73,14 @@ public record Pin(
      */
     public @Nullable String constantOf(String name, Type type) {
         String constant = constants.get(Layout.keyOf(name));
-        if (constant != null || find(name) >= 0) {
+        if (constant != null || layout.positionOf(name) >= 0) {
             return constant;
         }
         String spelled = folderKeys.get(Layout.keyOf(name));
         if (spelled != null) {
             return HivePartitions.valueOf(file.path(), name, spelled, type);
         }
-        if (!unionByName && Spellings.columnOf(name).isEmpty()) {
+        if (!unionByName) {
             throw new ReckonException(
                     DATA,
                     file.path() + " has no column " + Sql.identifier(name) + ", only " + layout.names()
@@ -92,7 +91,7 @@ public record Pin(
 
     /** The position of a stored column whose values all fit the type. */
     public int positionOf(String name, Type type) {
-        int position = find(name);
+        int position = layout.positionOf(name);
         Layout.Field stored = layout.fields().get(position);
         // CSV has no types of its own; each value is checked as it is converted.
         if (format == Format.PARQUET && stored.votes() > 0 && !fits(stored, type)) {
@@ -105,12 +104,6 @@ public record Pin(
                                     : ", and no type holds both without loss. Read such files apart, and cast them."));
         }
         return position;
-    }
-
-    /** A column's spellings are where it is. */
-    private int find(String name) {
-        int own = layout.positionOf(name);
-        return own >= 0 ? own : Spellings.columnOf(name).map(layout::positionOf).orElse(own);
     }
 
     /** A table of an earlier run can be read in the type that it was published from. */

@@ -9,7 +9,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,14 +189,6 @@ public final class Pins {
             return List.of(Long.parseLong(entry(VOUCHED + file)));
         }
         return source.dialect().containsKey(ANY_COPY) ? List.of() : timesOf(file);
-    }
-
-    /** The source with other layouts. */
-    public static Source with(Source source, UnaryOperator<Layout> change) {
-        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
-        dialect.replaceAll((key, json) ->
-                key.startsWith(LAYOUT) ? Json.TEXT.writeValueAsString(change.apply(decode(json))) : json);
-        return new Source(source.spec(), source.fields(), source.files(), dialect);
     }
 
     public static Optional<String> stampsOf(Source source) {

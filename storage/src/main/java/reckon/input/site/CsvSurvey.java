@@ -18,12 +18,12 @@ import reckon.input.csv.ColumnTypes;
 import reckon.input.csv.CsvDialect;
 import reckon.input.csv.CsvOptions;
 import reckon.input.csv.CsvOutline;
-import reckon.input.csv.TextReason;
 import reckon.input.pin.Fingerprint;
 import reckon.input.site.InputSite.Survey;
 import reckon.input.site.InputSite.SurveyedFile;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
+import reckon.input.text.Guess;
 import reckon.plan.ReckonException;
 
 /** Describes a site's CSV files. Each is read by its own header. The {@link CsvVoters} show the types. */
@@ -42,8 +42,8 @@ final class CsvSurvey {
     private long headerCharacters;
     private final Map<String, Layout> byVoter = new HashMap<>();
     private final Map<CsvDialect, Layout> byDialect = new HashMap<>();
-    /** One reason for each text column and content is enough, and lets the files share their layout. */
-    private final Map<List<Object>, TextReason> reasons = new HashMap<>();
+    /** Of equal guesses one is enough, and lets the files share their layout. */
+    private final Map<List<Object>, Guess> guesses = new HashMap<>();
 
     private record Found(Store.Entry entry, String fingerprint, CsvOutline outline) {}
 
@@ -111,18 +111,18 @@ final class CsvSurvey {
                         found.entry,
                         file -> ColumnTypes.detect(found.entry.path(), file, found.outline.dialect(), options, bytes)));
         for (int i = 0; i < files.size(); i++) {
-            Layout layout = layouts.get(i).withFields(this::withSharedReason);
+            Layout layout = layouts.get(i).withFields(this::withSharedGuess);
             byVoter.put(files.get(i).entry.path(), layout);
             byDialect.putIfAbsent(files.get(i).outline.dialect(), layout);
         }
     }
 
-    private Layout.Field withSharedReason(Layout.Field field) {
-        TextReason own = field.whyText();
-        TextReason shared = own == null
+    private Layout.Field withSharedGuess(Layout.Field field) {
+        Guess own = field.guess();
+        Guess shared = own == null
                 ? null
-                : reasons.computeIfAbsent(List.of(field.name(), own.content(), own.notations()), _ -> own);
-        return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared, field.fractions());
+                : guesses.computeIfAbsent(List.of(field.name(), field.type(), own.content(), own.samples()), _ -> own);
+        return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared);
     }
 
     private Survey survey(List<Found> files, List<Unreadable> unreadable) {

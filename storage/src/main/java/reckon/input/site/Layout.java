@@ -9,8 +9,8 @@ import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.CsvDialect;
-import reckon.input.csv.TextReason;
 import reckon.input.table.FieldIds;
+import reckon.input.text.Guess;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -31,8 +31,7 @@ public record Layout(
      * @param votes how many of the files that were looked at had values of this type; with 0 the type means nothing
      * @param bytes an estimate over all of these files
      * @param unit of a duration in Parquet
-     * @param whyText for a column of CSV that was detected as text, or as truth values that other files may make text
-     * @param fractions for one that was detected as numbers, some of those that are not whole, as they are spelt
+     * @param guess for an undeclared column of CSV whose type is in doubt
      * @param ids in a table's file, its field id, and until {@link FieldIds} has renamed it also those within it
      */
     public record Field(
@@ -41,23 +40,10 @@ public record Layout(
             int votes,
             long bytes,
             @Nullable String unit,
-            @Nullable TextReason whyText,
-            List<String> fractions,
+            @Nullable Guess guess,
             List<Integer> ids) {
-        public Field(
-                String name,
-                Type type,
-                int votes,
-                long bytes,
-                @Nullable String unit,
-                @Nullable TextReason whyText,
-                List<String> fractions) {
-            this(name, type, votes, bytes, unit, whyText, fractions, List.of());
-        }
-
-        public Field(
-                String name, Type type, int votes, long bytes, @Nullable String unit, @Nullable TextReason whyText) {
-            this(name, type, votes, bytes, unit, whyText, List.of());
+        public Field(String name, Type type, int votes, long bytes, @Nullable String unit, @Nullable Guess guess) {
+            this(name, type, votes, bytes, unit, guess, List.of());
         }
 
         public Field(String name, Type type) {
@@ -65,11 +51,11 @@ public record Layout(
         }
 
         public Field withCounts(int otherVotes, long otherBytes) {
-            return new Field(name, type, otherVotes, otherBytes, unit, whyText, fractions, ids);
+            return new Field(name, type, otherVotes, otherBytes, unit, guess, ids);
         }
 
         public Field as(String otherName, Type otherType, List<Integer> otherIds) {
-            return new Field(otherName, otherType, votes, bytes, unit, whyText, fractions, otherIds);
+            return new Field(otherName, otherType, votes, bytes, unit, guess, otherIds);
         }
     }
 

@@ -181,7 +181,6 @@ final class ParquetSurvey {
                     group.storedBytes[position],
                     group.units.get(column.name()),
                     null,
-                    List.of(),
                     ofTable ? column.fieldIds() : List.of()));
         }
         return new Layout(fields, options, null);

@@ -11,7 +11,7 @@ import reckon.plan.Type;
 
 /** Tells a bad value from one that is only spelt in a way that the pipeline has not declared. No row gets a value from it. */
 final class OtherSpellings {
-    private static final List<String> THOUSANDS = List.of("", ".", ",", "'", "\u2019", " ", "\u00a0", "\u202f");
+    static final List<String> THOUSANDS = List.of("", ".", ",", "'", "\u2019", " ", "\u00a0", "\u202f");
 
     /** Reckon's own spellings, in which the places of the day and the clock are known. */
     private static final Pattern USUAL = Pattern.compile(

@@ -29,6 +29,7 @@ public final class TextType {
     private final Spelling spelling;
     private final Strictness strictness;
     private final byte point;
+    private final boolean doubtsPoint;
     private final boolean readsIso;
     /** An exact number of so many surely fits. */
     private final int usualDigits;
@@ -39,8 +40,8 @@ public final class TextType {
         this.type = type;
         this.spelling = spelling;
         this.strictness = strictness;
-        // No text has a zero, so a point that is in doubt is never usual.
-        point = spelling.doubt().holdsFor(type) ? 0 : (byte) spelling.point();
+        point = (byte) spelling.point();
+        doubtsPoint = spelling.doubt().holdsFor(type);
         readsIso = TimeText.readsIso(type, spelling);
         usualDigits = switch (type.kind()) {
             case BIGINT -> 18;
@@ -88,7 +89,7 @@ public final class TextType {
      * @param given those of decimal_separator and thousands that the pipeline gives
      */
     public Optional<String> settlingOption(String text, List<String> given) {
-        if (hasDate()) {
+        if (hasDate(type)) {
             return TimeText.missingFormat(type, spelling).filter(_ -> OtherSpellings.mayBeDate(text));
         }
         if (!(type.isExact() || type.isFloatingPoint()) || text.chars().noneMatch(Character::isDigit)) {
@@ -108,17 +109,19 @@ public final class TextType {
     public boolean hasDoubtfulPoint(String text) {
         return (type.isExact() || type.isFloatingPoint())
                 && spelling.doubt().holdsFor(type)
-                && PointDoubt.mayBeGrouped(text);
+                && PointDoubt.mayBeGrouped(text)
+                && (spelling.doubt() != PointDoubt.IF_IT_WOULD_FIT
+                        || text.strip().endsWith("0".repeat(3 - type.scale())));
     }
 
-    private boolean hasDate() {
+    static boolean hasDate(Type type) {
         return type.kind() == Type.Kind.DATE || type.kind().name().startsWith("TIMESTAMP");
     }
 
     /** What may help if this text does not fit, as a sentence without its full stop. */
     public Optional<String> advice(String text) {
         boolean isDate = type.kind() == Type.Kind.DATE;
-        if (hasDate()) {
+        if (hasDate(type)) {
             String format = isDate ? spelling.dateFormat() : spelling.timestampFormat();
             if (!format.isEmpty()) {
                 return Optional.of("It is read in the format " + format);
@@ -151,6 +154,9 @@ public final class TextType {
 
     /** What {@link #read} would store, many times faster, or {@link UsualValues#UNUSUAL} if that must be asked. */
     public long usual(byte[] text, int start, int end) {
+        if (doubtsPoint && mayEndInThousands(text, start, end)) {
+            return UNUSUAL;
+        }
         if (usualDigits > 0) {
             return UsualValues.exact(text, start, end, usualDigits, type.scale(), point);
         }
@@ -160,6 +166,10 @@ public final class TextType {
             case TIMESTAMP -> readsIso ? UsualValues.timestamp(text, start, end) : UNUSUAL;
             default -> UNUSUAL;
         };
+    }
+
+    private boolean mayEndInThousands(byte[] text, int start, int end) {
+        return end - start > ".000".length() && text[end - ".000".length()] == point;
     }
 
     /** SQL that turns SQL for an {@link Exact#text} into the type, or into NULL if it does not fit. */

@@ -58,8 +58,7 @@ public final class TypeDetection {
             Type type = wide ? wideDecimal(texts) : candidates.get(i);
             TextType reader = wide ? reader(type) : readers.get(i);
             if (texts.stream().allMatch(text -> fits(reader, text))) {
-                return (type.isFloatingPoint() || type.scale() > 0)
-                                && !namesakes(texts, spelling.point()).isEmpty()
+                return (type.isFloatingPoint() || type.scale() > 0) && hasNamesakes(texts, spelling.point())
                         ? Type.VARCHAR
                         : type;
             }
@@ -104,26 +103,22 @@ public final class TypeDetection {
         return Type.decimal(MAX_DECIMAL_DIGITS, Math.clamp(scale, 0, MAX_DECIMAL_DIGITS));
     }
 
-    public boolean hasFraction(String text) {
-        return significantPart(text, spelling.point()) != null;
-    }
-
-    /** Two spellings of one number, such as the tariffs 1.1 and 1.10, or none. That 0 and 0.00 are is no sign of a code. */
-    public static List<String> namesakes(Collection<String> texts, char point) {
+    /** Two spellings of one number, such as the tariffs 1.1 and 1.10. That 0 and 0.00 are is no sign of a code. */
+    private static boolean hasNamesakes(Collection<String> texts, char point) {
         Map<String, String> spellings = new HashMap<>();
         for (String text : texts) {
             String number = text.strip();
             String significant = significantPart(number, point);
             String first = significant == null ? number : spellings.computeIfAbsent(significant, _ -> number);
             if (!first.equals(number)) {
-                return List.of(first, number);
+                return true;
             }
         }
-        return List.of();
+        return false;
     }
 
     /** Without the zeros at its end. Null for a whole number. */
-    public static @Nullable String significantPart(String number, char point) {
+    private static @Nullable String significantPart(String number, char point) {
         int at = number.indexOf(point);
         int end = number.length();
         while (at >= 0 && number.charAt(end - 1) == '0') {

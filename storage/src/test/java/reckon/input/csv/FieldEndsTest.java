@@ -60,7 +60,7 @@ class FieldEndsTest {
             CsvColumn column = new CsvColumn("c", null, false, false, Spelling.PLAIN);
             Rules padded = new Rules("utf-8", List.of(""), true, true, CsvDialect.Rejects.FAIL, null, false, List.of());
             Records records = new Records(
-                    new CsvDialect(syntax, "", false, null, 0, Collections.nCopies(columns, column), padded),
+                    new CsvDialect(syntax, "", false, false, null, 0, Collections.nCopies(columns, column), padded),
                     new TextBuffer(new CsvFile.Head(text.getBytes(UTF_8), 1), 0),
                     bad -> fail(bad.cause()));
             for (int first = 0; records.advance(columns * (1 + random.nextInt(30))); first += records.rows()) {

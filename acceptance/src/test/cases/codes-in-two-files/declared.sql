@@ -1,0 +1,1 @@
+CREATE TABLE t AS FROM read_csv('*.csv', types = {code: 'VARCHAR'});

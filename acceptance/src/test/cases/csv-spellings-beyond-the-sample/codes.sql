@@ -1,1 +1,0 @@
-CREATE TABLE t AS SELECT DISTINCT tariff FROM '*.csv.gz';

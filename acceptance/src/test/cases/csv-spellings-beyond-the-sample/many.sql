@@ -1,1 +1,0 @@
-CREATE TABLE t AS SELECT count(DISTINCT wide) AS prices FROM '*.csv.gz';

@@ -1,1 +1,0 @@
-CREATE TABLE t AS SELECT DISTINCT price FROM '*.csv.gz';

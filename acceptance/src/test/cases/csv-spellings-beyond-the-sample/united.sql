@@ -1,1 +1,0 @@
-CREATE TABLE t AS SELECT price FROM 'a.csv.gz' UNION SELECT 12.50;

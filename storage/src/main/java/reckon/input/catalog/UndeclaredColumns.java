@@ -1,0 +1,158 @@
+package reckon.input.catalog;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reckon.input.csv.CsvOptions;
+import reckon.input.text.Content;
+import reckon.input.text.Declaration;
+import reckon.input.text.Guess;
+import reckon.input.text.PointDoubt;
+import reckon.input.text.Spelling;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Type;
+import reckon.sql.Sql;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Token;
+
+/**
+ * The guessed types of one source's CSV columns and folder keys. Whether one must be declared depends on its {@link Content}
+ * and on whether the pipeline bills, and never on what the SQL does with it.
+ *
+ * @param keys by name
+ */
+record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<String, Guess> keys) {
+    private static final int MAX_FACTS = 5;
+
+    /** @param read the source with only the fields that the pipeline reads */
+    Stream<String> refusals(Source read, boolean bills, String sql) {
+        Optional<String> header = csv.filter(_ -> bills)
+                .flatMap(files -> files.doubtfulHeader(
+                        Set.copyOf(Lists.map(Fragment.of(sql).tokens(), Token::name))));
+        return header.or(() -> ofTypes(read, bills)).stream();
+    }
+
+    /** Ends with the options to paste. */
+    private Optional<String> ofTypes(Source read, boolean bills) {
+        List<String> facts = new ArrayList<>();
+        Advice advice = new Advice();
+        for (Source.Field field : read.fields()) {
+            Guess guess = keys.getOrDefault(
+                    field.name(),
+                    csv.map(files -> files.guesses().get(field.name())).orElse(null));
+            if (guess != null && (guess.content() == Content.NUMBERS || (bills && guess.content() == Content.VALUES))) {
+                facts.add(
+                        field.type().equals(Type.VARCHAR)
+                                ? sentence(field.name(), guess)
+                                : "The column %s is guessed to be a %s, since %s. "
+                                        .formatted(Sql.identifier(field.name()), field.type(), guess.fact()));
+                if (keys.containsKey(field.name())) {
+                    advice.addKey(field, guess);
+                } else {
+                    advice.addColumn(field, guess);
+                }
+            }
+        }
+        if (facts.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(facts.stream().limit(MAX_FACTS).collect(joining())
+                + (bills
+                        ? "A pipeline that draws numbers or has a unique index must declare its fractions, flags and dates in other spellings. "
+                        : "As text, 9 is more than 10. ")
+                + "Declare each type, as VARCHAR if text is meant. "
+                + String.join("", Lists.distinct(advice.notes))
+                + "Give %s(%s) these options, in place of any of the same names:\n  %s"
+                        .formatted(
+                                read.spec().format() == SourceSpec.Format.CSV ? "read_csv" : "read_parquet",
+                                Sql.commas(read.spec().globs(), Sql::literal),
+                                advice.line()));
+    }
+
+    static String sentence(String column, Guess guess) {
+        return "The column " + Sql.identifier(column) + " is text, since " + guess.fact() + ". ";
+    }
+
+    private final class Advice {
+        private final Map<String, Type> types = new LinkedHashMap<>();
+        private final Map<String, Type> keyTypes = new LinkedHashMap<>();
+        private final Map<String, String> spelling = new TreeMap<>();
+        private final List<String> nulls = new ArrayList<>();
+        private final List<String> notes = new ArrayList<>();
+
+        /** No option says how a folder is spelt. */
+        void addKey(Source.Field key, Guess guess) {
+            Declaration found = Declaration.of(guess.samples(), Spelling.PLAIN, key.type());
+            options.fields("hive_types").forEach(declared -> keyTypes.put(declared.name(), declared.type()));
+            put(keyTypes, key, found.needsOptions() ? key.type() : found.type());
+        }
+
+        void addColumn(Source.Field column, Guess guess) {
+            CsvAdmission files = csv.orElseThrow();
+            Declaration found =
+                    Declaration.of(guess.samples(), CsvOptions.of(options).spelling(), files.likeliestTypeOf(column));
+            if (found.choices().size() > 1) {
+                notes.add("Only you can tell how %s is written, so add either %s. "
+                        .formatted(
+                                Sql.identifier(column.name()),
+                                found.choices().stream().map(Advice::spelt).collect(joining(" or "))));
+            } else if (found.choices().getFirst().entrySet().stream()
+                    .allMatch(option ->
+                            option.getValue().equals(spelling.getOrDefault(option.getKey(), option.getValue())))) {
+                spelling.putAll(found.choices().getFirst());
+            } else {
+                // One option cannot serve two spellings.
+                found = Declaration.asItIs(column.type());
+            }
+            if (!found.needsOptions() && guess.samples().stream().anyMatch(PointDoubt::mayBeGrouped)) {
+                notes.add("If a point marks thousands, as in 1.250, add thousands = '.', decimal_separator = ','. ");
+            }
+            nulls.addAll(found.nulls());
+            files.declared().forEach(declared -> types.put(declared.name(), declared.type()));
+            put(types, column, found.type());
+        }
+
+        private void put(Map<String, Type> into, Source.Field field, Type type) {
+            into.put(field.name(), type);
+            if (type.equals(Type.VARCHAR)) {
+                notes.add("No other type reads all of " + Sql.identifier(field.name())
+                        + ", so convert it in SQL before it is compared or ordered. ");
+            }
+        }
+
+        String line() {
+            List<String> parts = new ArrayList<>(List.of(struct("types", types), struct("hive_types", keyTypes)));
+            parts.add(spelt(spelling));
+            if (!nulls.isEmpty()) {
+                List<String> all = Lists.join(CsvOptions.of(options).rules().nulls(), nulls);
+                parts.add("nullstr = " + Sql.list(Lists.distinct(all)));
+            }
+            return String.join(", ", Lists.filter(parts, part -> !part.isEmpty()));
+        }
+
+        private static String struct(String option, Map<String, Type> types) {
+            return types.isEmpty()
+                    ? ""
+                    : types.entrySet().stream()
+                            .map(each -> Sql.literal(each.getKey()) + ": "
+                                    + Sql.literal(each.getValue().sql()))
+                            .collect(joining(", ", option + " = {", "}"));
+        }
+
+        private static String spelt(Map<String, String> options) {
+            return new TreeMap<>(options)
+                    .entrySet().stream()
+                            .map(option -> option.getKey() + " = " + Sql.literal(option.getValue()))
+                            .collect(joining(", "));
+        }
+    }
+}
