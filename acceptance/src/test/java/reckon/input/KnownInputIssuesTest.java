@@ -33,7 +33,6 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.columns.Batches;
-import reckon.coordinator.planning.FolderPruning;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Delivery;
 import reckon.input.catalog.InputFiles;
@@ -344,43 +343,6 @@ class KnownInputIssuesTest {
                 .allMatch(refusal -> refusal.toString().contains("dateformat"));
         ExpectedToFail.because(
                 "any word may be a month of 31 days", () -> assertThat(failure).isNull());
-    }
-
-    @Test
-    void aColumnThatNoDayHasTypedYetMayBeGivenToATextFunction() throws IOException {
-        Files.copy(
-                resource("untyped-promo.parquet"),
-                Files.createDirectories(root.resolve("day=1")).resolve("a.parquet"));
-        Function<String, Throwable> failure = value -> catchThrowable(() -> {
-            String sql = "CREATE TABLE t AS SELECT upper(" + value + ") FROM '*/a.parquet' WHERE day = 1";
-            BindSettings settings = new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC");
-            try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
-                var _ = new FolderPruning(catalog, sql, "UTC", false)
-                        .bind(
-                                (foresee, sources) -> Binder.bind("a.sql", sql, settings, foresee, sources),
-                                catalog::pin);
-            }
-        });
-        assertThat(failure.apply("promo::VARCHAR")).isNull();
-        ExpectedToFail.because(
-                "folders are chosen on an example, in which it is an INTEGER",
-                () -> assertThat(failure.apply("promo")).isNull());
-    }
-
-    @Test
-    void aColumnWithoutATypeLeavesTheFlagsBesideItAsTheyAre() throws IOException {
-        Files.copy(resource("untyped-promo.parquet"), root.resolve("a.parquet"));
-        String sql = "CREATE TABLE t AS SELECT coalesce(promo, id > 3) FROM 'a.parquet'";
-        BindSettings settings = new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC");
-        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
-            Pipeline bound = new FolderPruning(catalog, sql, "UTC", false)
-                    .bind((foresee, sources) -> Binder.bind("a.sql", sql, settings, foresee, sources), catalog::pin);
-            String type =
-                    bound.steps().getLast().body().columns().getFirst().type().sql();
-            ExpectedToFail.because(
-                    "only a constant shows that it is no INTEGER",
-                    () -> assertThat(type).isEqualTo("BOOLEAN"));
-        }
     }
 
     /** The first source of a query, as admission leaves it. */

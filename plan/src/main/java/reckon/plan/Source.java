@@ -1,8 +1,10 @@
 package reckon.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pinned files behind one {@link SourceSpec}, sorted by path, and the columns that they share.
@@ -10,8 +12,25 @@ import java.util.stream.IntStream;
  * @param dialect how the files are read, as settled at admission; only the storage module looks inside, but for {@code Claims.couldMatch}
  */
 public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, SortedMap<String, String> dialect) {
-    /** @param bytes the column's stored size over all files; an estimate for CSV */
-    public record Field(String name, Type type, long bytes) {}
+    /**
+     * @param bytes the column's stored size over all files; an estimate for CSV
+     * @param boundAs its type for the binder, if no file gives one to it or to a part of it. That part is a bare NULL.
+     */
+    public record Field(
+            String name,
+            Type type,
+            long bytes,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Type boundAs) {
+        public Field(String name, Type type, long bytes) {
+            this(name, type, bytes, null);
+        }
+
+        public Type boundType() {
+            return boundAs == null ? type : boundAs;
+        }
+    }
 
     /**
      * One version of an input file.

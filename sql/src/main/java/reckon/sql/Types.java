@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads DuckDB's types. JSON is a VARCHAR, a TUPLE is a STRUCT, and the type of a bare NULL is INTEGER. */
 public final class Types {
     private static final Type JSON = new Type(Kind.VARCHAR, "JSON", 0, 0, List.of());
-    private static final Type UNTYPED_NULL = new Type(Kind.INTEGER, "\"NULL\"", 0, 0, List.of());
+    public static final Type UNTYPED_NULL = new Type(Kind.INTEGER, "\"NULL\"", 0, 0, List.of());
 
     private Types() {}
 

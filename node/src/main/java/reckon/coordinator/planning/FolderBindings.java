@@ -74,6 +74,6 @@ final class FolderBindings {
     }
 
     static List<List<Object>> columnsOf(Source source) {
-        return Lists.map(source.fields(), field -> List.of(field.name(), field.type()));
+        return Lists.map(source.fields(), field -> List.of(field.name(), field.boundType()));
     }
 }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
@@ -66,24 +65,17 @@ public final class FolderPruning {
     public Pipeline bind(Binding binding, Function<SourceSpec, Source> pin) {
         FolderBindings bindings = new FolderBindings(binding, pin);
         List<Source> examples = null;
-        Pipeline bound;
         try {
             examples = fittingExamples(binding, pin, bindings);
-            bound = boundFrom(examples, pin, bindings);
+            return boundFrom(examples, pin, bindings);
         } catch (ReckonException e) {
-            if (e.kind() != ReckonException.Kind.USAGE) {
+            if (e.kind() != ReckonException.Kind.USAGE || !catalog.stopLending()) {
                 throw e;
             }
             List<Source> first = examples == null ? Lists.map(keyed, Keyed::example) : examples;
-            Supplier<Optional<Pipeline>> again =
-                    () -> unlessRefused(() -> boundFrom(first, pin, new FolderBindings(binding, pin)));
-            bound = (catalog.stopLending() ? again.get() : Optional.<Pipeline>empty())
-                    .or(() -> catalog.untypedColumns().asTextsUntilBound(sql, again))
+            return unlessRefused(() -> boundFrom(first, pin, new FolderBindings(binding, pin)))
                     .orElseThrow(() -> e);
         }
-        return catalog.untypedColumns()
-                .asTextsBesideTexts(
-                        bound, sql, sources -> unlessRefused(() -> new FolderBindings(binding, pin).on(sources)));
     }
 
     private Pipeline boundFrom(List<Source> examples, Function<SourceSpec, Source> pin, FolderBindings bindings) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.planner.rewrite.column.ReadFields;
@@ -227,69 +228,44 @@ class FolderPruningTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            false | SELECT coalesce(code::VARCHAR, '0040'), code::DATE, code::DECIMAL(9, 2) FROM v
-            false | SELECT *, coalesce(code, 0), coalesce(code, 1.5), concat(code, '0040') FROM v WHERE code IS NULL OR code = '10'
-            false | SELECT code, count(code), sum(code) FROM v GROUP BY code
-            false | SELECT coalesce(code, '0040') FROM (SELECT code FROM v UNION ALL SELECT '0040')
-            true  | SELECT coalesce(code, '0040')::VARCHAR FROM v
-            true  | SELECT CASE WHEN id > 3 THEN '0040' ELSE code END FROM v
-            true  | SELECT coalesce(max(code), '0040') FROM v
-            true  | SELECT lag(code, 1, '0040') OVER (ORDER BY id) FROM v
-            true  | SELECT [code, '0040'] FROM v
-            true  | SELECT coalesce(code, 'none') FROM v
-            true  | SELECT upper(code) FROM v
-            true  | SELECT coalesce(promo, '0040') FROM v LIMIT 100 PERCENT
-            true  | SELECT coalesce(code, '0040') FROM v LIMIT 100 PERCENT
-            false | SELECT sum(coalesce(code, '0.00')) FROM v
-            false | SELECT coalesce(code::INT, 0), code::INT * 100, {a: code, b: 1, c: 'x'}, lag(code, 1, 0) OVER (ORDER BY id) FROM v
-            false | SELECT max(code), max(coalesce(code, '0')) FROM (SELECT code FROM v UNION ALL SELECT id::INT FROM v)
-            false | SELECT coalesce(code, '0') FROM v; CREATE TABLE u AS SELECT code FROM v UNION ALL SELECT id FROM v
-            true  | SELECT coalesce(code, '100') FROM v
-            true  | SELECT coalesce(code, '1e3') FROM v
-            true  | SELECT coalesce(code, '0x10') FROM v
-            false | SELECT coalesce(promo, 0), coalesce(promo = 1, false) FROM v
-            true  | SELECT coalesce(code, getvariable('day')) FROM v
-            false | SELECT *, 'a' FROM v LIMIT 100 PERCENT
-            false | SELECT coalesce(code, 0), lpad(id::VARCHAR, 5, '00') FROM v
-            true  | SELECT coalesce(code, '0000') FROM v WHERE id > 0
-            true  | SELECT list_transform([code], lambda each: coalesce(each, '0040')) FROM v
-            true  | SELECT coalesce((SELECT min(code) FROM v), '0040')
-            true  | SELECT coalesce(code, '0040') FROM (FROM v UNION ALL FROM v)
-            true  | SELECT id FROM v WHERE coalesce(code, '0040')::VARCHAR = '0040'
+            coalesce(promo, '0040')           | VARCHAR
+            coalesce(upper(promo), 'none')    | VARCHAR
+            coalesce(promo, id > 3)           | BOOLEAN
+            coalesce(promo, DATE '2027-01-04') | DATE
+            coalesce(promo, 1.5)              | DECIMAL(2,1)
+            promo                             | INTEGER
             """)
-    void aColumnWithoutATypeIsTextOnlyWhereThePipelineTakesItForText(boolean isText, String query)
-            throws IOException, SQLException {
+    void aColumnThatNoFolderLendsATypeIsABareNull(String formula, String type) throws IOException, SQLException {
         deliverQuietNightBesideTextAndDouble();
         for (String night : List.of("read_parquet('e/n/*/*.parquet') WHERE p = 2", "'e/n/p=2/quiet.parquet'")) {
-            Source source = pinnedBy(
-                    "CREATE VIEW v AS SELECT id, promo, promo AS code FROM " + night + "; CREATE TABLE t AS " + query);
-            assertThat(namesIn(source)).isEqualTo("quiet");
-            assertThat(source.fields().get(1).type()).as(night).isEqualTo(isText ? Type.VARCHAR : Type.INTEGER);
+            Pipeline bound = bound("CREATE TABLE t AS SELECT " + formula + " AS x FROM " + night);
+            assertThat(namesIn(bound.sources().getFirst())).isEqualTo("quiet");
+            assertThat(bound.steps()
+                            .getLast()
+                            .body()
+                            .columns()
+                            .getFirst()
+                            .type()
+                            .sql())
+                    .as(night)
+                    .isEqualTo(type);
         }
     }
 
     @Test
-    void aColumnWithoutATypeIsAFlagIfItsDefaultIs() throws IOException, SQLException {
-        deliverQuietNightBesideTextAndDouble();
-        Source source = pinned("SELECT coalesce(promo, false) FROM 'e/n/p=2/quiet.parquet'");
-        assertThat(source.fields().get(1).type()).isEqualTo(Type.BOOLEAN);
+    void aTextFunctionTakesAColumnThatNoDayHasTypedYet() throws IOException {
+        Files.copy(
+                Path.of("src/test/resources/untyped-promo.parquet"),
+                Files.createDirectories(input.resolve("e/n/p=2")).resolve("quiet.parquet"));
+        assertThat(namesIn(pinned("SELECT upper(promo) AS x FROM 'e/n/*/*.parquet' WHERE p = 2")))
+                .isEqualTo("quiet");
     }
 
     @Test
-    void onlyTheColumnsThatMustBecomeText() throws IOException, SQLException {
-        write("n/p=1", "holiday", "1 AS code, 1 AS note, 1 AS pieces LIMIT 0");
-        Source source = pinned("SELECT upper(code) || upper(note), pieces FROM 'e/n/p=1/holiday.parquet'");
-        assertThat(Lists.map(source.fields(), Source.Field::type)).startsWith(Type.VARCHAR, Type.VARCHAR, Type.INTEGER);
-    }
-
-    @Test
-    void aColumnWithoutATypeCannotBeBothTextAndNumber() throws IOException, SQLException {
-        deliverQuietNightBesideTextAndDouble();
-        String query = "SELECT coalesce(%s, '0040'), promo + 1 FROM 'e/n/p=2/quiet.parquet'";
-        assertThatThrownBy(() -> pinned(query.formatted("promo"))).hasMessageContainingAll("promo", "has no type");
-        assertThat(namesIn(pinned(query.formatted("promo::VARCHAR")))).isEqualTo("quiet");
-        earlier = List.of("e/n/p=2/quiet.parquet");
-        assertThat(namesIn(pinned(query.formatted("promo")))).isEqualTo("quiet");
+    void aFileWithoutRowsKeepsTheTypesThatItStates() throws IOException, SQLException {
+        write("n/p=1", "holiday", "1 AS pieces LIMIT 0");
+        Pipeline bound = bound("CREATE TABLE t AS SELECT pieces * 1.5 AS x FROM 'e/n/p=1/holiday.parquet'");
+        assertThat(bound.steps().getLast().body().columns().getFirst().type()).isEqualTo(Type.decimal(12, 1));
     }
 
     @Test
@@ -464,6 +440,10 @@ class FolderPruningTest {
     }
 
     private Source pinnedBy(String sql) {
+        return bound(sql).sources().getFirst();
+    }
+
+    private Pipeline bound(String sql) {
         BindSettings settings = new BindSettings(Map.of("day", "2027-01-02"), Instant.now(), "UTC");
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, input.toString(), "")) {
@@ -475,7 +455,7 @@ class FolderPruningTest {
                 catalog.check(bound.sources());
                 catalog.requireDeclared(bound, ReadFields.of(bound), sql);
             }
-            return bound.sources().getFirst();
+            return bound;
         }
     }
 

@@ -54,15 +54,20 @@ record OpaqueStatement(
 
         List<String> names = new ArrayList<>();
         List<Rel> inputs = new ArrayList<>();
-        List<String> ordered = new ArrayList<>();
+        List<String> restored = new ArrayList<>();
+        boolean sorts = nodes.stream().anyMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY"));
         List<JsonNode> scans = Lists.filter(nodes, node -> Nodes.function(node).equals("seq_scan"));
         for (List<JsonNode> ofTable : Lists.grouped(scans, PlanReader::table)) {
             String name = PlanReader.table(ofTable.getFirst());
             Relation table = tables.read(name);
-            names.add(table.order().isEmpty() ? name : name + " unordered");
+            List<String> columns = asBound(name, table);
+            boolean isAsBound = table.order().isEmpty()
+                    && columns.equals(Lists.map(table.slots(), slot -> Sql.identifier(slot.name())));
+            names.add(isAsBound ? name : name + " unordered");
             inputs.add(asScanned(table, ofTable));
-            if (!table.order().isEmpty()) {
-                ordered.add(inOrder(name, table));
+            sorts |= !table.order().isEmpty();
+            if (!isAsBound) {
+                restored.add(restored(name, columns, table));
             }
         }
         checkNames(definition.body(), inputs, construct);
@@ -78,7 +83,7 @@ record OpaqueStatement(
                             construct, "a text that is taken for a number or a date in this way, without a cast"));
         }
         String written = WrittenCasts.withAllDigits(plain, query, plan);
-        String sql = (ordered.isEmpty() ? "" : "WITH " + String.join(", ", ordered) + " ")
+        String sql = (restored.isEmpty() ? "" : "WITH " + String.join(", ", restored) + " ")
                 + "SELECT *, row_number() OVER () FROM ("
                 + WrittenCasts.guarded(plain, written, definition.line())
                 + ")";
@@ -88,8 +93,6 @@ record OpaqueStatement(
         Rel opaque = new Rel.Opaque(
                 sql, names, inputs, Lists.join(slots, List.of(position)), makesChoice, "it has " + construct);
         checkRunsAlone(opaque, construct);
-        boolean sorts = !ordered.isEmpty()
-                || nodes.stream().anyMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY"));
         return new Relation(opaque, slots, sorts ? List.of(SortKey.ascending(position)) : List.of());
     }
 
@@ -156,14 +159,30 @@ record OpaqueStatement(
         return "sort key " + index + "_".repeat(longest);
     }
 
-    private static String inOrder(String name, Relation table) {
+    /** A bare NULL arrives as an INTEGER, which would make numbers of the texts beside it. */
+    private List<String> asBound(String name, Relation table) {
+        return IntStream.range(0, table.slots().size())
+                .mapToObj(i -> {
+                    Column slot = table.slots().get(i);
+                    String column = Sql.identifier(slot.name());
+                    String type = tables.columnsOf(name).get(i).type();
+                    return type.equals(slot.type().sql())
+                            ? column
+                            : "CAST(%1$s AS %2$s) AS %1$s".formatted(column, type);
+                })
+                .toList();
+    }
+
+    /** The table with the types and the order that it was bound with. */
+    private static String restored(String name, List<String> columns, Relation table) {
         List<String> keys = IntStream.range(0, table.order().size())
                 .mapToObj(i -> Sql.identifier(keyName(table, i))
                         + ExprWriter.direction(table.order().get(i)))
                 .toList();
         return Sql.identifier(name) + " AS MATERIALIZED (SELECT "
-                + Sql.commas(table.slots(), slot -> Sql.identifier(slot.name())) + " FROM "
-                + Sql.identifier(name + " unordered") + " ORDER BY " + String.join(", ", keys) + ")";
+                + String.join(", ", columns) + " FROM "
+                + Sql.identifier(name + " unordered") + (keys.isEmpty() ? "" : " ORDER BY " + String.join(", ", keys))
+                + ")";
     }
 
     /** With the variables and the clock as literals. */

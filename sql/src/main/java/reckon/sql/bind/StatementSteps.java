@@ -68,7 +68,7 @@ final class StatementSteps {
         if (definition.kind() == Definition.Kind.TABLE) {
             requireReadableNames(plan);
         }
-        List<String> columns = Nodes.list(plan, "expressions").stream()
+        List<Tables.Declared> columns = Nodes.list(plan, "expressions").stream()
                 .map(StatementSteps::declaration)
                 .toList();
         Steps.Shared result = translate(definition, sources, plan);
@@ -128,12 +128,12 @@ final class StatementSteps {
         }
     }
 
-    private static String declaration(JsonNode column) {
-        String name = Sql.identifier(Nodes.text(column, "alias"));
+    private static Tables.Declared declaration(JsonNode column) {
+        String name = Nodes.text(column, "alias");
         try {
-            return name + " " + Types.spelling(Types.declared(column));
+            return new Tables.Declared(name, Types.spelling(Types.declared(column)));
         } catch (Untranslatable e) {
-            throw new Refusal("the column " + name + " has " + e.construct()
+            throw new Refusal("the column " + Sql.identifier(name) + " has " + e.construct()
                     + ", which a view or table cannot hold; cast it to another type, such as VARCHAR");
         }
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -20,12 +21,16 @@ import reckon.sql.lower.Relation;
  * cannot serialise read_parquet, and would inline a view at each use.
  */
 final class Tables {
+    /** @param type as in CREATE TABLE. It may hold the type of a bare NULL, for which plans have INTEGER. */
+    record Declared(String name, String type) {}
+
     private final Session session;
     private final Context context;
     private final Function<SourceSpec, Source> resolver;
     private final List<SourceSpec> specs = new ArrayList<>();
     private final List<Source> sources = new ArrayList<>();
     private final Map<String, Supplier<Relation>> readers = new HashMap<>();
+    private final Map<String, List<Declared>> declared = new HashMap<>();
 
     Tables(Session session, Context context, Function<SourceSpec, Source> resolver) {
         this.session = session;
@@ -45,10 +50,7 @@ final class Tables {
             sources.add(source);
             define(
                     standIn(spec),
-                    source.fields().stream()
-                            .map(field -> Sql.identifier(field.name()) + " "
-                                    + field.type().sql())
-                            .toList(),
+                    Lists.map(source.fields(), field -> new Declared(field.name(), field.boundType().sql())),
                     () -> Relation.of(new Rel.Scan(
                             index,
                             source.fields().stream()
@@ -66,11 +68,15 @@ final class Tables {
         return "input files " + (source + 1);
     }
 
-    /** @param columns each with its name and type, as in CREATE TABLE */
-    void define(String name, List<String> columns, Supplier<Relation> reader) {
-        session.execute(
-                "CREATE OR REPLACE TEMP TABLE " + Sql.identifier(name) + " (" + String.join(", ", columns) + ")");
+    void define(String name, List<Declared> columns, Supplier<Relation> reader) {
+        session.execute("CREATE OR REPLACE TEMP TABLE " + Sql.identifier(name) + " ("
+                + Sql.commas(columns, column -> Sql.identifier(column.name()) + " " + column.type()) + ")");
+        declared.put(name.toLowerCase(Locale.ROOT), columns);
         readers.put(name.toLowerCase(Locale.ROOT), reader);
+    }
+
+    List<Declared> columnsOf(String name) {
+        return Objects.requireNonNull(declared.get(name.toLowerCase(Locale.ROOT)), name);
     }
 
     /** All its columns, under new ids. */

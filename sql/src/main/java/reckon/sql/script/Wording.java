@@ -29,14 +29,6 @@ public final class Wording {
                 .collect(Collectors.toSet());
     }
 
-    /** Its strings, without their quotes. */
-    public static Set<String> texts(String sql) {
-        return Lexer.tokens(sql).stream()
-                .filter(token -> token.kind() == Token.Kind.STRING)
-                .map(Token::text)
-                .collect(Collectors.toSet());
-    }
-
     /** By name in lower case. A variable that only an unread view or an uncalled macro mentions is not read. */
     public static SortedMap<String, String> variablesRead(String sql, Map<String, String> variables) {
         SortedMap<String, String> read = new TreeMap<>();

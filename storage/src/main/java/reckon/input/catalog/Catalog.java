@@ -62,7 +62,6 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, LentTypes> lent = new HashMap<>();
     private final Map<SourceSpec, List<Source.Field>> firstFields = new ConcurrentHashMap<>();
     private boolean lends = true;
-    private final UntypedColumns untyped = new UntypedColumns();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final Map<SourceSpec, UndeclaredColumns> undeclared = new HashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
@@ -337,10 +336,6 @@ public final class Catalog implements AutoCloseable {
         pinned.remove(spec);
     }
 
-    public UntypedColumns untypedColumns() {
-        return untyped;
-    }
-
     /** A run that exists may have been lent no type at its admission. Returns whether to choose its folders again without any. */
     public synchronized boolean stopLending() {
         lends = lent.values().stream().noneMatch(LentTypes::wasAsked) || !runExists();
@@ -414,7 +409,7 @@ public final class Catalog implements AutoCloseable {
         if (spec.listsRejects()) {
             pin(spec.rejecting());
         }
-        return untyped.typed(pinned.computeIfAbsent(spec, spec.listsRejects() ? this::admitRejects : this::admit));
+        return pinned.computeIfAbsent(spec, spec.listsRejects() ? this::admitRejects : this::admit);
     }
 
     /** The binder's failure, with its cause if that lies in the files. */
@@ -432,14 +427,6 @@ public final class Catalog implements AutoCloseable {
             Conflicts.refuseColumns(
                     examples.getOrDefault(source.spec(), List.of()),
                     Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
-        }
-        try {
-            untyped.refuseMisread();
-        } catch (ReckonException e) {
-            // A run that exists was admitted, if by a release with fewer doubts, and its repeat must be answered.
-            if (!runExists()) {
-                throw e;
-            }
         }
     }
 
@@ -544,10 +531,8 @@ public final class Catalog implements AutoCloseable {
         links.requireOneValue(keys);
         folderKeys.put(spec, keys);
 
-        Map<String, Type> withoutType = new HashMap<>();
         List<Source.Field> fields = SharedFields.of(
-                spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)), withoutType);
-        untyped.note(spec, withoutType);
+                spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);

@@ -65,7 +65,7 @@ final class LentTypes {
         List<Source.Field> first =
                 Lists.filter(admitted, field -> Layout.keyOf(field.name()).equals(key));
         if (!first.isEmpty()) {
-            return Lists.map(first, field -> new Lender("", field.name(), field.type()));
+            return Lists.map(first, field -> new Lender("", field.name(), StoredTypes.of(field)));
         }
         try {
             lenders = lenders == null ? survey() : lenders;

@@ -65,7 +65,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         Source some = found.source();
         List<Source.Field> fields = Lists.map(
                 outline.fields(),
-                field -> new Source.Field(field.name(), field.type(), some.storedBytes(field.name())));
+                field -> new Source.Field(field.name(), field.type(), some.storedBytes(field.name()), field.boundAs()));
         return new Pinned(new Source(spec, fields, some.files(), some.dialect()), found.examples());
     }
 

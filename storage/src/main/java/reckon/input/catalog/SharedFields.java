@@ -5,7 +5,6 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,18 +49,16 @@ final class SharedFields {
             List<Survey> surveys,
             List<Source.Field> partitions,
             ReadOptions options) {
-        return of(format, files, surveys, partitions, options, Optional.empty(), new HashMap<>());
+        return of(format, files, surveys, partitions, options, Optional.empty());
     }
 
-    /** @param untyped is given the columns that lack a type even so, each with the type that it would have as text */
     static List<Source.Field> of(
             Format format,
             List<AgreedFile> files,
             List<Survey> surveys,
             List<Source.Field> partitions,
             ReadOptions options,
-            Optional<LentTypes> lent,
-            Map<String, Type> untyped) {
+            Optional<LentTypes> lent) {
         SequencedMap<String, SharedFields> columns = new LinkedHashMap<>();
         // The columns of a file without rows count only if there is nothing else.
         boolean anyRows = files.stream().anyMatch(AgreedFile::hasRows);
@@ -79,27 +76,15 @@ final class SharedFields {
         lent.ifPresent(types -> borrow(types, columns, anyRows));
         if (format == Format.CSV) {
             countVoters(columns, files);
-        } else {
-            columns.forEach((key, column) -> {
-                Type own = column.type(format, options.unionByName());
-                Type asText = StoredTypes.asText(own, column.votes.isEmpty());
-                if (!asText.equals(own)) {
-                    untyped.put(key, asText);
-                }
-            });
         }
         boolean toText = options.unionByName();
         Map<String, Type> published = format == Format.PARQUET ? PublishedSources.declaredTypes(options) : Map.of();
         SequencedMap<String, Source.Field> fields = new LinkedHashMap<>();
-        columns.forEach((key, column) -> fields.put(
-                key,
-                new Source.Field(
-                        column.name,
-                        format == Format.CSV
-                                ? column.type(format, toText)
-                                : StoredTypes.shown(StoredTypes.filled(
-                                        column.type(format, toText), published.getOrDefault(key, Type.INTEGER))),
-                        (long) column.bytes)));
+        columns.forEach((key, column) -> {
+            Type own =
+                    StoredTypes.filled(column.type(format, toText), published.getOrDefault(key, StoredTypes.NOTHING));
+            fields.put(key, StoredTypes.fieldOf(column.name, own, (long) column.bytes));
+        });
         if (format == Format.CSV && options.has("columns")) {
             long columnBytes = fields.values().stream()
                     .mapToLong(Source.Field::bytes)

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import reckon.parquet.Leaf;
 import reckon.parquet.ParquetColumn;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Types;
 
@@ -25,15 +26,34 @@ public final class StoredTypes {
     private static final Set<Leaf> TAKEN_FOR_LOCAL = Set.of(Leaf.INT96, Leaf.OLD_INSTANT);
 
     /** Stands for a field that a file gives no type, since it is NULL as far as is known. DuckDB reads no Parquet as this type. */
-    static final Type NOTHING = Type.of(Type.Kind.UHUGEINT);
+    public static final Type NOTHING = Type.of(Type.Kind.UHUGEINT);
 
     private StoredTypes() {}
 
-    /** With DuckDB's type for each field that is still without one. */
+    /** With INTEGER, in which a bare NULL is held, for each part that is still without a type. */
     public static Type shown(Type type) {
-        return type.children().isEmpty()
-                ? type
-                : NestedTypes.withLeaves(type, leaf -> leaf.equals(NOTHING) ? Type.of(Type.Kind.INTEGER) : leaf);
+        return withNothingAs(Type.INTEGER, type);
+    }
+
+    /** A column whose parts without a type are bound as bare NULLs, which go with any type. */
+    public static Source.Field fieldOf(String name, Type type, long bytes) {
+        Type shown = shown(type);
+        return new Source.Field(
+                name,
+                shown,
+                bytes,
+                shown.equals(type)
+                        ? null
+                        : withNothingAs(Types.UNTYPED_NULL, type));
+    }
+
+    /** The type that {@link #fieldOf} was given. */
+    public static Type of(Source.Field field) {
+        return NestedTypes.withLeaves(field.boundType(), leaf -> leaf.equals(Types.UNTYPED_NULL) ? NOTHING : leaf);
+    }
+
+    private static Type withNothingAs(Type standIn, Type type) {
+        return NestedTypes.withLeaves(type, leaf -> leaf.equals(NOTHING) ? standIn : leaf);
     }
 
     /** With the other's type for each field that has none, if it has such a field. */
@@ -85,16 +105,6 @@ public final class StoredTypes {
         return Types.withChildren(type, List.copyOf(children));
     }
 
-    /**
-     * With VARCHAR for each field without a type.
-     *
-     * @param isUntyped whether the whole column has none, and so is shown with INTEGER
-     */
-    public static Type asText(Type type, boolean isUntyped) {
-        return NestedTypes.withLeaves(
-                type, leaf -> leaf.equals(isUntyped ? Type.INTEGER : NOTHING) ? Type.VARCHAR : leaf);
-    }
-
     /** Whether a column can have no value but NULL, or lists and structs of that, and so says nothing of its type. */
     public static boolean holdsNothing(ParquetColumn column) {
         return column.leaves().stream().allMatch(Leaf.NOTHING::equals);
@@ -122,8 +132,9 @@ public final class StoredTypes {
         Iterator<Leaf> leaves = column.leaves().iterator();
         return Optional.of(NestedTypes.withLeaves(type, leaf -> {
             Leaf stored = leaves.next();
-            boolean untyped = stored == Leaf.NOTHING && !holdsNothing(column);
-            return TAKEN_FOR_LOCAL.contains(stored) ? Type.of(Type.Kind.TIMESTAMPTZ) : untyped ? NOTHING : leaf;
+            return TAKEN_FOR_LOCAL.contains(stored)
+                    ? Type.of(Type.Kind.TIMESTAMPTZ)
+                    : stored == Leaf.NOTHING ? NOTHING : leaf;
         }));
     }
 }
