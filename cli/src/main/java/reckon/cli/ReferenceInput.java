@@ -152,8 +152,15 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             Source source = catalog.pin(spec);
             String files = Sql.list(Lists.map(source.files(), file -> Sql.glob(rootOf(source) + "/" + file.path())));
             String direct = "read_parquet(" + files + ", hive_partitioning = false)";
-            return isPlain(source, files, direct) ? direct : copyOf(source);
+            return withBareNulls(source, isPlain(source, files, direct) ? direct : copyOf(source));
         });
+    }
+
+    private static String withBareNulls(Source source, String table) {
+        String casts = Sql.commas(
+                Lists.filter(source.fields(), field -> field.boundAs() != null),
+                field -> "CAST(%1$s AS %2$s) AS %1$s".formatted(Sql.identifier(field.name()), field.boundType()));
+        return casts.isEmpty() ? table : "(SELECT * REPLACE (" + casts + ") FROM " + table + ")";
     }
 
     /** Whether it is Parquet in which DuckDB finds the source's columns and types, and nothing that it may misread or refuse. */

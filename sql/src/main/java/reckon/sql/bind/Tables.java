@@ -50,7 +50,10 @@ final class Tables {
             sources.add(source);
             define(
                     standIn(spec),
-                    Lists.map(source.fields(), field -> new Declared(field.name(), field.boundType().sql())),
+                    Lists.map(
+                            source.fields(),
+                            field ->
+                                    new Declared(field.name(), field.boundType().sql())),
                     () -> Relation.of(new Rel.Scan(
                             index,
                             source.fields().stream()

@@ -14,6 +14,7 @@ import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
+import reckon.sql.Types;
 import reckon.sql.bind.Checks;
 import reckon.sql.bind.Context;
 import reckon.sql.bind.ErrorCalls;
@@ -163,6 +164,20 @@ final class ReferenceStatements {
         boolean replaces = definition.replaces() || definition.kind() == Definition.Kind.CHECK;
         session.execute("CREATE " + (replaces ? "OR REPLACE " : "") + kind + name + " AS " + query);
         empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + definition.select(overEmpty) + " LIMIT 0");
+        if (kind.startsWith("TEMP")) {
+            plan.ifPresent(bound -> keepBareNulls(name, bound, List.of(session, empty)));
+        }
+    }
+
+    /** CREATE TABLE AS makes an INTEGER of a bare NULL, which in a run still goes with any type. */
+    private static void keepBareNulls(String table, JsonNode plan, List<Session> sessions) {
+        for (JsonNode column : Nodes.list(plan, "expressions")) {
+            if (Types.idsIn(column).contains("NULL")) {
+                String change = "ALTER TABLE " + table + " ALTER " + Sql.identifier(Nodes.text(column, "alias"))
+                        + " TYPE " + Types.spelling(Types.declared(column));
+                sessions.forEach(each -> each.execute(change));
+            }
+        }
     }
 
     private String ifItBinds(String edited, String query) {
@@ -188,7 +203,11 @@ final class ReferenceStatements {
 
     private String standIn(FileReads.FileRead file, Definition definition) {
         String name = standInName(file, definition);
-        empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS FROM " + reads.apply(file.spec()) + " LIMIT 0");
+        String rows = "FROM " + reads.apply(file.spec()) + " LIMIT 0";
+        empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + rows);
+        if (rows.contains(Types.UNTYPED_NULL.sql())) {
+            plan(rows).ifPresent(bound -> keepBareNulls(name, bound, List.of(empty)));
+        }
         return name;
     }
 

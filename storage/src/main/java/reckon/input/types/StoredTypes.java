@@ -39,12 +39,7 @@ public final class StoredTypes {
     public static Source.Field fieldOf(String name, Type type, long bytes) {
         Type shown = shown(type);
         return new Source.Field(
-                name,
-                shown,
-                bytes,
-                shown.equals(type)
-                        ? null
-                        : withNothingAs(Types.UNTYPED_NULL, type));
+                name, shown, bytes, shown.equals(type) ? null : withNothingAs(Types.UNTYPED_NULL, type));
     }
 
     /** The type that {@link #fieldOf} was given. */
