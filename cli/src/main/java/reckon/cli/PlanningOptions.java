@@ -138,6 +138,7 @@ final class PlanningOptions {
                 dryRun,
                 priority.text(),
                 PipelineFile.placesOf(pipeline.mounts),
-                waivers.dropKeys());
+                waivers.dropKeys(),
+ waivers.allowStale());
     }
 }

@@ -101,7 +101,7 @@ final class ReferenceCommand implements Callable<Integer> {
                 new Mounts(Path.of(pipeline.input).toRealPath().toString(), PipelineFile.placesOf(pipeline.mounts)),
                 published(),
                 view,
-                new Waivers(allowDuplicates, true, true),
+                new Waivers(allowDuplicates, true, true, true),
                 out,
                 pipeline.zone(),
                 this::plan)) {

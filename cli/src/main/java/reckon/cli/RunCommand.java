@@ -74,6 +74,11 @@ final class RunCommand implements Callable<Integer> {
     boolean dropKeys;
 
     @Option(
+            names = "--allow-stale",
+            description = "Read tables that were computed from a run which has since been replaced, and clear them for all readers.")
+    boolean allowStale;
+
+    @Option(
             names = "--allow-duplicates",
             description = "Publish even if other runs have claimed keys of its unique indexes. That bills them twice.")
     boolean allowDuplicates;
@@ -92,7 +97,7 @@ final class RunCommand implements Callable<Integer> {
         }
         Instant due = deadline == null ? null : announce(deadline);
         PipelineRequest request = planning.request(
-                key, due, new Waivers(allowDuplicates, again, dropKeys), dryRun, Priority.parse(priority));
+                key, due, new Waivers(allowDuplicates, again, dropKeys, allowStale), dryRun, Priority.parse(priority));
         return cluster.with(ClusterOptions.PATIENCE, client -> {
             try {
                 return conclude(
@@ -202,7 +207,7 @@ final class RunCommand implements Callable<Integer> {
                 run.has("expires")
                         ? rowsOf(run) + "\nIts output is kept until "
                                 + run.path("expires").asString() + "."
-                        : coverage(run),
+                        : coverage(run) + staleness(run),
                 run.path("output").asString());
     }
 
@@ -214,15 +219,24 @@ final class RunCommand implements Callable<Integer> {
                 .collect(Collectors.joining());
     }
 
+    private static String staleness(JsonNode run) {
+        return listed("\nThese of its tables are stale: %s.", run.path("stale"))
+                + listed(
+                        "\nThese runs have tables that are stale now, and `reckon status` says which: %s.",
+                        run.path("made_stale"));
+    }
+
+    private static String listed(String sentence, JsonNode names) {
+        return names.isEmpty()
+                ? ""
+                : sentence.formatted(names.valueStream().map(JsonNode::asString).collect(Collectors.joining(", ")));
+    }
+
     /** A repeated key returns the old result, whatever has been published since. */
     private static String coverage(JsonNode run) {
         if (run.has("replaced_by")) {
             return "\nIt has since been replaced by " + run.path("replaced_by").asString() + ".";
         }
-        List<String> keys =
-                run.path("covers").valueStream().map(JsonNode::asString).toList();
-        return keys.isEmpty()
-                ? ""
-                : "\nIt covers " + String.join(", ", keys) + ". Use a new key to take in other runs.";
+        return listed("\nIt covers %s. Use a new key to take in other runs.", run.path("covers"));
     }
 }

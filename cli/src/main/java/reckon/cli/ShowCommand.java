@@ -57,6 +57,8 @@ final class ShowCommand implements Callable<Integer> {
                         .formatted(field.replace('_', ' '), run.path(field).asString()));
             }
         }
+        addList(lines, "Stale tables", run.path("stale"), JsonNode::asString);
+        addList(lines, "Runs that it made stale", run.path("made_stale"), JsonNode::asString);
         addList(lines, "Guards set aside", run.path("overrides"), JsonNode::asString);
         addMap(lines, "Mounts", run.path("mounts"), JsonNode::asString);
         addMap(lines, "Variables", run.path("variables"), JsonNode::asString);

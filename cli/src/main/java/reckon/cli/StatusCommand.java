@@ -156,6 +156,7 @@ final class StatusCommand implements Callable<Integer> {
         } else if (run.has("replaced_by")) {
             notes.add("replaced by " + run.path("replaced_by").asString());
         }
+        run.path("stale").forEach(table -> notes.add("stale table " + table.asString()));
         run.path("unprotected").forEach(index -> notes.add("unprotected by " + index.asString()));
         return String.join(", ", notes);
     }

@@ -46,6 +46,9 @@ public final class PublishedRuns {
     /** Made when it is first needed. */
     private volatile @Nullable Indexes indexes;
 
+    /** Likewise. */
+    private volatile @Nullable StaleTables stale;
+
     /** A night asks several times, and each answer takes a pass over all runs. */
     private final Map<Object, Selection> selections = new ConcurrentHashMap<>();
 
@@ -161,6 +164,15 @@ public final class PublishedRuns {
         return made;
     }
 
+    public StaleTables stale() {
+        StaleTables made = stale;
+        if (made == null) {
+            made = new StaleTables(this);
+            stale = made;
+        }
+        return made;
+    }
+
     /** The committed run of a key. */
     public Optional<Run> find(@Nullable String key) {
         return Optional.ofNullable(byKey.get(key));
@@ -197,8 +209,9 @@ public final class PublishedRuns {
                 .toList();
     }
 
+    /** A void run's is not given out again, since others may have started after it. */
     long lastTurn() {
-        return byKey.values().stream()
+        return Stream.concat(all.stream(), voidByKey.values().stream())
                 .mapToLong(run -> run.profile().use().turn())
                 .max()
                 .orElse(0);

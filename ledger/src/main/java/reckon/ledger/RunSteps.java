@@ -206,7 +206,11 @@ final class RunSteps {
         Receipt receipt = committed.receipt(book.ledgerId(), book.appliedIndex(), ends);
         book.awaitPublication(new Publication(receipt, List.copyOf(publish.files())));
         // The entry that will mark it published is counted now, since its client does not wait for that one.
-        return new Reply.Changed(book.put(committed.plus(1, 1)));
+        Run counted = book.put(committed.plus(1, 1));
+        if (run.profile().replaces() != null) {
+            new Turns(book).requeueOvertaken();
+        }
+        return new Reply.Changed(counted);
     }
 
     private @Nullable Refused unlessExecuting(Run run, int number) {

@@ -49,6 +49,7 @@ final class Turns {
             if (run.state() == State.QUEUED && line.obstacleOf(run).isEmpty() && isCurrent(run)) {
                 book.unlessReached(run.terms().lastSeen())
                         .or(() -> IndexRules.beforeStart(book, run.key(), run.profile(), run.isTrial()))
+.or(() -> StaleReaders.beforeStart(run, book.published()))
                         .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
                 line = new Line();
             }
@@ -82,7 +83,7 @@ final class Turns {
     private void start(Run queued) {
         int number = book.execution(queued.id()).orElseThrow().number();
         book.begin(queued.id(), number, queued.isTrial() ? Collections.emptySortedMap() : book.series());
-        Run run = book.put(queued.in(State.RUNNING, queued.result()));
+        Run run = book.put(StaleReaders.started(queued, book.published()).in(State.RUNNING, queued.result()));
         if (run.isTrial()) {
             return;
         }
@@ -111,6 +112,14 @@ final class Turns {
                 sendBack(running.get(i));
             }
         }
+    }
+
+    /** Once a correction has committed, a run that reads what it outdates is judged and planned again. */
+    void requeueOvertaken() {
+        book.undecided().stream()
+                .filter(run -> run.state() == State.RUNNING && !run.isTrial())
+                .filter(run -> book.published().stale().hasOvertaken(run))
+                .forEach(this::sendBack);
     }
 
     private Optional<String> claimsReadBy(Run run) {

@@ -27,6 +27,7 @@ import reckon.plan.index.IndexHistory;
  * @param dryRun whether it is a trial, whose {@code key} only shows which paths would find its tables
  * @param mounts by the first name of a path, where it is read instead of under {@code input}
  * @param dropKeys whether a replacement may release keys that later runs saw as claimed
+ * @param allowStale whether it may read tables that were computed from a run which has since been replaced
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -52,7 +53,8 @@ public record PipelineRequest(
         Boolean dryRun,
         String priority,
         SortedMap<String, String> mounts,
-        Boolean dropKeys) {
+        Boolean dropKeys,
+ Boolean allowStale) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -65,6 +67,7 @@ public record PipelineRequest(
         }
         allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
         dropKeys = Objects.requireNonNullElse(dropKeys, false);
+ allowStale = Objects.requireNonNullElse(allowStale, false);
         dryRun = Objects.requireNonNullElse(dryRun, false);
         priority =
                 Priority.parse(Objects.requireNonNullElse(priority, "normal")).text();
@@ -90,12 +93,13 @@ public record PipelineRequest(
         return dryRun ? null : key;
     }
 
-    /** The fields by which it sets aside a guard against a second bill, a lost bill or a gap. */
+    /** The fields by which it sets aside a guard against a second bill, a lost or stale bill, or a gap. */
     public List<String> overrides() {
         return Stream.of(
                         again ? "again" : "",
                         allowDuplicates ? "allow_duplicates" : "",
                         allowGaps ? "allow_gaps" : "",
+ allowStale ? "allow_stale" : "",
                         dropKeys ? "drop_keys" : "",
                         replaces != null ? "replaces" : "")
                 .filter(field -> !field.isEmpty())
@@ -103,6 +107,6 @@ public record PipelineRequest(
     }
 
     public IndexHistory.Waivers waivers() {
-        return new IndexHistory.Waivers(allowDuplicates, again, dropKeys);
+        return new IndexHistory.Waivers(allowDuplicates, again, dropKeys, allowStale);
     }
 }

@@ -38,6 +38,8 @@ public record RunStatus(
         boolean trial,
         @Nullable String expires,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unprotected,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> stale,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> madeStale,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings,
         @JsonUnwrapped Figures figures) {
     @JsonIgnore

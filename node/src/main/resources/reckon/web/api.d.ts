@@ -17,6 +17,7 @@ export interface Run {
   run_id: string;
   replaces?: string;
   replaced_by?: string;
+  stale?: string[];
   unprotected?: string[];
   warnings?: string[];
   retired: boolean;

@@ -18,6 +18,7 @@ export function outlook(run) {
 export const afterlife = (run) =>
   [
     run.retired ? "Retired" : run.replaced_by && `Replaced by ${run.replaced_by}`,
+    run.stale && `Stale: ${run.stale.join(", ")}`,
     run.unprotected && `Unprotected by ${run.unprotected.join(", ")}`,
   ]
     .filter(Boolean)

@@ -1,5 +1,6 @@
 package reckon.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import reckon.plan.night.Night;
  * @param night what it was asked to do; null for a run of stored format 1
  * @param indexes null up to stored format 3, and while the run has no plan
  * @param contents of its tables, from the commit on; empty up to stored format 4
+ * @param provenance null up to stored format 7, and while the run has no plan
  */
 public record RunProfile(
         boolean recorded,
@@ -25,7 +27,8 @@ public record RunProfile(
         @Nullable String replaces,
         @Nullable Night night,
         @Nullable IndexUse indexes,
-        List<TableOutline> contents) {
+        List<TableOutline> contents,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
 
     /** The table of the rows that {@code store_rejects} has left out. */
@@ -42,7 +45,7 @@ public record RunProfile(
             @Nullable String replaces,
             @Nullable Night night,
             @Nullable IndexUse indexes) {
-        this(recorded, tables, reads, replaces, night, indexes, List.of());
+        this(recorded, tables, reads, replaces, night, indexes, List.of(), null);
     }
 
     public RunProfile(boolean recorded, List<String> tables, List<String> reads, @Nullable String replaces) {
@@ -50,12 +53,16 @@ public record RunProfile(
     }
 
     public RunProfile billing(@Nullable Night billed) {
-        return new RunProfile(recorded, tables, reads, replaces, billed, indexes, contents);
+        return new RunProfile(recorded, tables, reads, replaces, billed, indexes, contents, provenance);
+    }
+
+    public RunProfile with(Provenance known) {
+        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, known);
     }
 
     public RunProfile inTurn(long number) {
         return new RunProfile(
-                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.inTurn(number), contents);
+                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.inTurn(number), contents, provenance);
     }
 
     /** With the claims and the contents that these files of the run hold. */
@@ -65,7 +72,7 @@ public record RunProfile(
                 .filter(outline -> !Claims.isTable(outline.table()))
                 .toList();
         return new RunProfile(
-                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.writtenAs(files), outlines);
+                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.writtenAs(files), outlines, provenance);
     }
 
     /** Whether two executions of a run have left the same claims and contents. */
@@ -80,7 +87,7 @@ public record RunProfile(
 
     /** For a run that the leader submits itself. */
     public RunProfile buildingClaims() {
-        return new RunProfile(recorded, tables, reads, replaces, night, use().buildingClaims(), contents);
+        return new RunProfile(recorded, tables, reads, replaces, night, use().buildingClaims(), contents, provenance);
     }
 
     public IndexUse use() {

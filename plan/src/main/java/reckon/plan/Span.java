@@ -30,7 +30,7 @@ public record Span(String column, boolean text, String least, String greatest) {
     public static List<Span> ofAll(List<List<Span>> parts) {
         return parts.stream()
                 .reduce((some, others) -> some.stream()
-                        .flatMap(span -> of(span.column, others).map(span::with).stream())
+                        .flatMap(span -> of(span.column, others).filter(other -> other.text == span.text).map(span::with).stream())
                         .toList())
                 .orElse(List.of());
     }
@@ -42,6 +42,10 @@ public record Span(String column, boolean text, String least, String greatest) {
             }
         }
         return Optional.empty();
+    }
+
+    boolean encloses(Span other) {
+        return text == other.text && with(other).equals(this);
     }
 
     private Span with(Span other) {

@@ -101,6 +101,10 @@ final class Office {
         return cluster.warehouse();
     }
 
+    String own(String text) {
+        return text.replace("$own", own);
+    }
+
     String key(String name) {
         return own + "-" + name;
     }

@@ -91,6 +91,7 @@ final class SmallCluster implements AutoCloseable {
                         null,
                         null,
                         null,
+                        null,
                         null),
                 _ -> {});
     }

@@ -1,5 +1,6 @@
 package reckon.coordinator.admission;
 
+import reckon.coordinator.planning.Readings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +48,7 @@ record Repeats(Majority majority, Warehouse warehouse, InputVersions versions, B
         if (profile.replaces() != null && key != null && published.find(key).isEmpty()) {
             new StrayCorrections(published).requireInPlace(key, profile, readersIn(published));
         }
-        return profile;
+        return profile.with(Readings.of(billing.pipeline(), published));
     }
 
     private List<List<PublishedPath>> readersIn(PublishedRuns published) {

@@ -33,16 +33,17 @@ public record IndexHistory(
     /** @param run its key */
     public record Held(String run, Claims claims) {}
 
-    /** What a request's {@code --allow-duplicates}, {@code --again} and {@code --drop-keys} let it do. */
-    public record Waivers(boolean allowDuplicates, boolean again, Boolean dropKeys) {
+    /** What a request's {@code --allow-duplicates}, {@code --again}, {@code --drop-keys} and {@code --allow-stale} let it do. */
+    public record Waivers(boolean allowDuplicates, boolean again, Boolean dropKeys, Boolean allowStale) {
         public static final Waivers NONE = new Waivers(false, false);
 
         public Waivers {
             dropKeys = Objects.requireNonNullElse(dropKeys, false);
+            allowStale = Objects.requireNonNullElse(allowStale, false);
         }
 
         public Waivers(boolean allowDuplicates, boolean again) {
-            this(allowDuplicates, again, false);
+            this(allowDuplicates, again, false, false);
         }
     }
 

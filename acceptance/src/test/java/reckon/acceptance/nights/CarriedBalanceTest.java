@@ -1,0 +1,142 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.RunningCluster.table;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.local.Layout;
+import reckon.local.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+/** No night builds on a table that was computed from a replaced night. Each night moves 100.00 unless it is corrected. */
+@ExtendWith(Office.Opener.class)
+class CarriedBalanceTest {
+    private static final String MOVES = """
+            CREATE TABLE $own_moves AS
+            SELECT getvariable('n')::INT AS night, getvariable('amount')::DECIMAL(12, 2) AS amount;
+            """;
+    private static final String NIGHT = MOVES + """
+            CREATE VIEW history AS
+            FROM read_parquet('published/$own-night-*/$own_balance/*.parquet', columns = {night: 'INTEGER', balance: 'DECIMAL(18,2)'})
+            WHERE night < getvariable('n')::INT;
+            CREATE TABLE $own_balance AS
+            SELECT night, (amount + coalesce((SELECT arg_max(balance, night) FROM history), 0))::DECIMAL(18, 2) AS balance
+            FROM $own_moves;
+            """;
+
+    private Office office;
+
+    CarriedBalanceTest(Office office) {
+        this.office = office;
+    }
+
+    @Test
+    void fiveNightsAreRepairedFromTheSecondByTheRefusalsAdvice() throws IOException {
+        nights(5);
+        assertThat(office.run("night-2-b", NIGHT, "--set", "n=2", "--set", "amount=10", "--replaces", key("night-2"))
+                        .expect(0)
+                        .out())
+                .contains(String.join(", ", key("night-3"), key("night-4"), key("night-5")));
+        assertThat(office.call(List.of("status")).out()).contains(office.own("stale table $own_balance"));
+        assertThat(office.call(List.of("show", key("night-4"))).out()).contains("Stale tables");
+
+        List<String> advised = Pattern.compile("--replaces '(.*)'")
+                .matcher(office.refusal("night-6", NIGHT, "variables", variables(6, 100)))
+                .results()
+                .map(found -> found.group(1))
+                .toList();
+        assertThat(advised).containsExactly(key("night-3"), key("night-4"), key("night-5"));
+        for (String stale : advised) {
+            int n = Integer.parseInt(stale.substring(stale.length() - 1));
+            office.publish("night-" + n + "-b", NIGHT, "variables", variables(n, 100), "replaces", stale);
+        }
+
+        assertThat(balanceAfter(6)).containsExactly("6,510.00");
+    }
+
+    @Test
+    void aFilterSparesAReaderUnlessTheCorrectionMayPassIt() {
+        nights(3);
+        String report = "CREATE TABLE $own_sum AS SELECT sum(amount) AS total"
+                + " FROM 'published/$own-night-*/$own_moves/*.parquet' WHERE night = ";
+        office.publish("of-1", report + 1);
+        office.publish("of-2", report + 2);
+        office.publish("of-9", report + 9);
+
+        assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("night-3"), key("of-2"));
+        office.publish("early", "CREATE TABLE $own_sum AS FROM 'published/$own-night-*/$own_balance/*.parquet' WHERE night <= 2");
+        assertThat(madeStale(correct("night-2-c", "night-2-b", 9))).contains(key("of-9"));
+    }
+
+    @Test
+    void aCheckReadsTooAndAnUnusedViewDoesNot() {
+        nights(3);
+        correct("night-2-b", "night-2", 2);
+        String view = "CREATE VIEW balances AS FROM 'published/$own-night-*/$own_balance/*.parquet';"
+                + "CREATE TABLE $own_one AS SELECT 1 AS one;";
+
+        office.publish("unused", view);
+        assertThat(office.refusal("checked", view + "FROM balances WHERE balance < 0 OR balance IS NULL"))
+                .contains(key("night-3"));
+    }
+
+    @Test
+    void whatIsStaleAndWhatIsAllowedOutlivesTheLedger(@TempDir Path folder) throws IOException {
+        Layout.Size size = new Layout.Size(1, 2, "600m");
+        LocalCluster cluster = LocalCluster.start(folder.resolve("cluster"), size, List.of());
+        try {
+            office = new Office(cluster, folder);
+            nights(3);
+            office.publish("sum", "CREATE TABLE $own_sum AS FROM 'published/$own-night-3/$own_balance/*.parquet'");
+            correct("night-2-b", "night-2", 2);
+            office.run("night-4", NIGHT, "--set", "n=4", "--set", "amount=100", "--allow-stale")
+                    .expect(0);
+
+            cluster.stop();
+            FileUtils.deleteDirectory(cluster.folder().resolve("nodes").toFile());
+            cluster.startMissing(List.of());
+            office.call(List.of("coordinator", "recover")).expect(0);
+            LocalCluster.start(cluster.folder(), size, List.of());
+
+            assertThat(balanceAfter(5)).containsExactly("5,500.00");
+            assertThat(office.refusal("copy", "CREATE TABLE $own_copy AS FROM 'published/$own-sum/$own_sum/*.parquet'"))
+                    .contains("--replaces '" + key("sum") + "'");
+        } finally {
+            cluster.stop();
+        }
+    }
+
+    private void nights(int count) {
+        for (int n = 1; n <= count; n++) {
+            assertThat(balanceAfter(n)).containsExactly(n + "," + n + "00.00");
+        }
+    }
+
+    private List<String> balanceAfter(int n) {
+        return table(office.publish("night-" + n, NIGHT, "variables", variables(n, 100)), office.own("$own_balance"));
+    }
+
+    private JsonNode correct(String name, String replaced, int n) {
+        return office.publish(name, NIGHT, "variables", variables(n, 10), "replaces", key(replaced));
+    }
+
+    private static List<String> madeStale(JsonNode correction) {
+        return correction.path("made_stale").valueStream().map(JsonNode::asString).toList();
+    }
+
+    private static Map<String, String> variables(int n, int amount) {
+        return Map.of("n", Integer.toString(n), "amount", Integer.toString(amount));
+    }
+
+    private String key(String name) {
+        return office.key(name);
+    }
+}

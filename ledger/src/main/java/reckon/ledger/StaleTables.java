@@ -1,0 +1,218 @@
+package reckon.ledger;
+
+import java.util.SequencedMap;
+import reckon.plan.Retention;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reckon.plan.Lists;
+import reckon.plan.Provenance;
+import reckon.plan.PublishedPath;
+import reckon.plan.Reading;
+import reckon.plan.TableOutline;
+
+/**
+ * The tables that were computed from a table which has since been replaced, or is stale itself. Nothing stores that: it
+ * follows from the runs' {@link Provenance}s, in one pass, and never changes.
+ *
+ * <p>A correction has the place of the run that it corrects, and a table is outdated only by those in earlier places.
+ * Otherwise the repair of one night would outdate the repair of the night before, which saw it through its wildcard.
+ */
+public final class StaleTables {
+    /**
+     * A table that was replaced or has gone stale.
+     *
+     * @param place the first run of its line
+     * @param since the turn of the latest correction that has outdated it
+     * @param until the turn in which its run was replaced
+     * @param standing what stands in its run's place now
+     */
+    private record Outdated(Run run, String table, Run place, long since, long until, Run standing) {}
+
+    private record Table(String key, String name) {}
+
+    private final PublishedRuns runs;
+    private final Map<String, PublishedPath> paths = new HashMap<>();
+
+    /** By the table's name. */
+    private final Map<String, List<Outdated>> outdated = new HashMap<>();
+
+    /** Of the runs that stand and have their files, by key, in the order of their places. */
+    private final Map<String, List<Outdated>> stale = new LinkedHashMap<>();
+
+    StaleTables(PublishedRuns runs) {
+        this.runs = runs;
+        if (runs.corrections().stream().allMatch(run -> run.profile().provenance() == null)) {
+            return;
+        }
+        Map<Table, Long> accepted = new HashMap<>();
+        runs.all().stream()
+                .map(StaleTables::provenanceOf)
+                .forEach(own -> own.accepted()
+                        .forEach((key, tables) ->
+                                tables.forEach(table -> accepted.merge(new Table(key, table), own.seen(), Math::max))));
+        runs.all().stream()
+                .sorted(Comparator.comparing(this::placeOf, PublishedRuns.IN_TURNS))
+                .forEach(run -> judge(run, accepted));
+    }
+
+    /** The run's stale tables, sorted. None once it is replaced or retired. */
+    public List<String> of(Run run) {
+        return Lists.map(stale.getOrDefault(run.key(), List.of()), Outdated::table);
+    }
+
+    /** The keys of the runs with a table that is stale because of this correction, in the order in which to replace them. */
+    public List<String> madeStaleBy(Run correction) {
+        return stale.values().stream()
+                .flatMap(List::stream)
+                .filter(table -> table.since == turnOf(correction))
+                .map(table -> table.run.key())
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * By their runs' keys, the stale tables that a run would read if it started now, and those that keep these from being
+     * replaced. They are in the order in which to replace them.
+     */
+    Map<String, List<String>> inTheWayOf(Run reader) {
+        SequencedMap<String, List<String>> found = new LinkedHashMap<>();
+        Run place = placeOf(reader);
+        List<Reading> own = provenanceOf(reader).readings();
+        List<Reading> ofRepairs = new ArrayList<>();
+        for (List<Outdated> tables : List.copyOf(stale.values()).reversed()) {
+            List<Outdated> read = Lists.filter(
+                    tables,
+                    table -> own.stream().anyMatch(reading -> minds(reader, place, reading, table))
+                            || ofRepairs.reversed().stream().anyMatch(reading -> reads(reading, table)));
+            if (!read.isEmpty()) {
+                found.put(read.getFirst().run.key(), Lists.map(read, Outdated::table));
+                ofRepairs.addAll(provenanceOf(read.getFirst().run).readings());
+            }
+        }
+        return found.reversed();
+    }
+
+    /** A correction cannot keep the later nights out of its wildcard. */
+    private boolean minds(Run reader, Run place, Reading reading, Outdated table) {
+        return reads(reading, table)
+                && (reader.profile().replaces() == null
+                        || comesBefore(table.place, place)
+                        || (!table.place.equals(place) && pathOf(reading).singlesOut(table.run.key())));
+    }
+
+    /** Whether a correction has outdated anything that a run reads since that run started. */
+    boolean hasOvertaken(Run running) {
+        Provenance own = provenanceOf(running);
+        return own.readings().stream().anyMatch(reading -> outdatedSince(running, reading, own.seen()) > 0);
+    }
+
+    private void judge(Run run, Map<Table, Long> accepted) {
+        Provenance own = provenanceOf(run);
+        SortedMap<String, Long> since = new TreeMap<>();
+        for (Reading reading : own.readings()) {
+            long turn = outdatedSince(run, reading, own.seen());
+            if (turn > 0) {
+                reading.tables().forEach(table -> since.merge(table, turn, Math::max));
+            }
+        }
+        Run standing = runs.standingFor(run);
+        Optional<Run> replacement = runs.replacementOf(run.key()).flatMap(runs::find);
+        if (replacement.isPresent() && standing.profile().provenance() != null) {
+            // A reader has also missed a table that only the correction has.
+            Lists.join(run.profile().tables(), standing.profile().tables())
+                    .forEach(table -> since.merge(table, turnOf(standing), Math::max));
+        }
+        long until = replacement.map(StaleTables::turnOf).orElse(Long.MAX_VALUE);
+        since.forEach((name, turn) -> {
+            Outdated table = new Outdated(run, name, placeOf(run), turn, until, standing);
+            outdated.computeIfAbsent(name, _ -> new ArrayList<>()).add(table);
+            if (replacement.isEmpty()
+                    && run.retention() == Retention.KEPT
+                    && accepted.getOrDefault(new Table(run.key(), name), 0L) < turn) {
+                stale.computeIfAbsent(run.key(), _ -> new ArrayList<>()).add(table);
+            }
+        });
+    }
+
+    /** The turn of the latest correction that has outdated a table which was read, or 0. What was so before was meant. */
+    private long outdatedSince(Run reader, Reading reading, long seen) {
+        Run place = placeOf(reader);
+        boolean corrects = reader.profile().replaces() != null;
+        long latest = seen;
+        for (Map.Entry<String, List<Outdated>> named : outdated.entrySet()) {
+            if (pathOf(reading).mayMatchTable(named.getKey())) {
+                for (Outdated table : named.getValue()) {
+                    if (table.since > latest
+                            && turnOf(table.run) <= seen
+                            && seen < table.until
+                            && (!corrects || comesBefore(table.place, place))
+                            && reads(reading, table)) {
+                        latest = table.since;
+                    }
+                }
+            }
+        }
+        return latest > seen ? latest : 0;
+    }
+
+    /** Whether the reader may have had rows of the table, or would have rows of its correction. */
+    private boolean reads(Reading reading, Outdated table) {
+        PublishedPath path = pathOf(reading);
+        Run run = table.run;
+        if (runs.keysOf(run.key(), run.profile().replaces(), path).stream()
+                .noneMatch(key -> path.matches(key, table.table))) {
+            return false;
+        }
+        Optional<TableOutline> former = outlineOf(run, table.table);
+        return former.isEmpty()
+                || reading.mayHaveRead(former.get())
+                || (table.standing.profile().tables().contains(table.table)
+                        && outlineOf(table.standing, table.table)
+                                .filter(now -> reading.rulesOutAsWell(former.get(), now))
+                                .isEmpty());
+    }
+
+    private static Optional<TableOutline> outlineOf(Run run, String table) {
+        return run.profile().contents().stream()
+                .filter(outline -> outline.table().equals(table))
+                .findFirst();
+    }
+
+    /** Up to stored format 7, any table of a run may have been computed from any of its paths. */
+    private static Provenance provenanceOf(Run run) {
+        return Optional.ofNullable(run.profile().provenance())
+                .orElseGet(() -> new Provenance(
+                        Lists.map(
+                                run.profile().reads(),
+                                path -> Reading.ofAll(path, run.profile().ownTables())),
+                        Math.max(0, turnOf(run) - 1),
+                        new TreeMap<>()));
+    }
+
+    /** One parsing costs more than many matches. */
+    private synchronized PublishedPath pathOf(Reading reading) {
+        return paths.computeIfAbsent(reading.path(), PublishedPath::new);
+    }
+
+    private Run placeOf(Run run) {
+        return Stream.concat(runs.lineFrom(run.profile().replaces()).reversed().stream(), Stream.of(run))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean comesBefore(Run one, Run other) {
+        return PublishedRuns.IN_TURNS.compare(one, other) < 0;
+    }
+
+    private static long turnOf(Run run) {
+        return run.profile().use().turn();
+    }
+}

@@ -1,0 +1,272 @@
+package reckon.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import reckon.plan.WarehouseMark;
+import reckon.plan.Receipt;
+import reckon.plan.Retention;
+import reckon.plan.Json;
+import java.util.TreeMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reckon.plan.Lists;
+import reckon.plan.Provenance;
+import reckon.plan.Reading;
+import reckon.plan.RunProfile;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.index.IndexUse;
+
+class StaleTablesTest {
+    private static final String BALANCES = "night-*/balance/*.parquet";
+    private static final Waivers ALLOW_STALE = new Waivers(false, false, false, true);
+
+    private Scripted ledger = new Scripted("one");
+
+    @Test
+    void correctionOutdatesTheLaterNightsAndOnlyTheirCarriedTables() {
+        nights(4);
+        ledger.publish("night-2-b", night("night-2"));
+
+        assertThat(stale().madeStaleBy(ledger.run("night-2-b"))).containsExactly("night-3", "night-4");
+        assertThat(stale().of(ledger.run("night-4"))).containsExactly("balance");
+        assertThat(ledger.admit("sum", report("night-*/moves/*.parquet")).state())
+                .isEqualTo(Run.State.RUNNING);
+        assertThat(refusalOf("night-5", night(null))).containsSubsequence("'night-3'  # balance", "'night-4'");
+    }
+
+    @Test
+    void chainIsRepairedInOrderAndNoRepairOutdatesAnEarlierOne() {
+        nights(5);
+        ledger.publish("night-2-b", night("night-2"));
+        assertThat(refusalOf("night-4-b", night("night-4"))).contains("night-3").doesNotContain("night-5");
+
+        List.of("night-3", "night-4", "night-5").forEach(key -> ledger.publish(key + "-b", night(key)));
+        assertThat(staleKeys()).isEmpty();
+        ledger.publish("night-6", night(null));
+
+        ledger.publish("night-2-c", night("night-2-b"));
+        assertThat(stale().madeStaleBy(ledger.run("night-2-c")))
+                .containsExactly("night-3-b", "night-4-b", "night-5-b", "night-6");
+    }
+
+    @Test
+    void readerOfTheLastLinkIsToldTheWholeChain() {
+        ledger.publish("night-1", night(null));
+        for (int n = 2; n <= 4; n++) {
+            ledger.publish("night-" + n, profile(null, Waivers.NONE, "balance", balanceOf("night-" + (n - 1))));
+        }
+        ledger.publish("night-1-b", night("night-1"));
+
+        assertThat(refusalOf("sum", report(balanceOf("night-4"))))
+                .containsSubsequence("night-2", "night-3", "night-4");
+    }
+
+    @Test
+    void replacedRunIsReadByItsKeyOnPurpose() {
+        nights(3);
+        ledger.publish("night-2-b", night("night-2"));
+        ledger.publish("night-3-b", night("night-3"));
+        ledger.publish("credit", report(balanceOf("night-3")));
+        ledger.publish("night-3-c", night("night-3-b"));
+
+        assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
+    void correctionMayNotNameALaterStaleNight() {
+        ledger.publish("sum", report(balanceOf("night-1")));
+        nights(3);
+        ledger.publish("night-2-b", night("night-2"));
+
+        assertThat(refusalOf("sum-b", profile("sum", Waivers.NONE, "sum", balanceOf("night-3"))))
+                .contains("night-3");
+    }
+
+    @Test
+    void allowedTablesStayClearUntilAnotherCorrection() {
+        nights(3);
+        ledger.publish("other", report(BALANCES));
+        ledger.publish("night-2-b", night("night-2"));
+        ledger.publish("night-4", profile(null, ALLOW_STALE, "balance", BALANCES));
+        ledger.publish("night-5", night(null));
+        assertThat(ledger.run("night-4").profile().provenance().accepted())
+                .isEqualTo(Map.of("night-3", List.of("balance")));
+        assertThat(staleKeys()).containsExactly("other");
+
+        ledger.publish("night-2-c", night("night-2-b"));
+        assertThat(staleKeys()).containsExactly("night-3", "other", "night-4", "night-5");
+    }
+
+    @Test
+    void runThatFailsClearsNothing() {
+        nights(3);
+        ledger.publish("night-2-b", night("night-2"));
+        ledger.admit("night-4", profile(null, ALLOW_STALE, "balance", BALANCES));
+        ledger.apply(new Command.Cancel("night-4"));
+
+        assertThat(staleKeys()).containsExactly("night-3");
+    }
+
+    @Test
+    void retiringAStaleNightClearsNoneOfItsReadersAndOutdatesNoLaterOne() {
+        nights(3);
+        ledger.publish("before", report(balanceOf("night-3")));
+        ledger.publish("night-2-b", night("night-2"));
+        ledger.apply(new Command.Retire("night-3", true));
+        ledger.publish("night-4", night(null));
+
+        assertThat(staleKeys()).containsExactly("before");
+    }
+
+    @Test
+    void runningReaderIsJudgedAgainOnceACorrectionCommits() {
+        nights(3);
+        ledger.admit("indirect", report(balanceOf("night-3")));
+        ledger.admit("direct", report("night-*/moves/*.parquet"));
+        ledger.admit("named", report("night-2/moves/*.parquet"));
+        ledger.admit("untouched", report(balanceOf("night-1")));
+        ledger.publish("night-2-b", night("night-2"));
+
+        assertThat(ledger.run("indirect").result().error()).contains("--replaces 'night-3'");
+        assertThat(ledger.run("named").result().error()).contains("replaced by 'night-2-b' meanwhile");
+        assertThat(ledger.run("untouched").state()).isEqualTo(Run.State.RUNNING);
+        assertThat(ledger.run("direct").state()).isEqualTo(Run.State.QUEUED);
+        ledger.replan("direct");
+        assertThat(ledger.seenBy("direct")).contains("night-2-b").doesNotContain("night-2");
+        ledger.publish("direct");
+        assertThat(staleKeys()).containsExactly("night-3");
+    }
+
+    @Test
+    void queuedReaderIsJudgedAtItsTurn() {
+        nights(3);
+        ledger.admit("night-2-b", night("night-2"));
+        ledger.admit("early", report(BALANCES));
+        ledger.publish("night-2-b");
+        ledger.replan("early");
+        assertThat(ledger.run("early").result().error()).contains("night-3");
+
+        ledger.admit("night-3-b", night("night-3"));
+        ledger.admit("night-4", night(null));
+        ledger.publish("night-3-b");
+        ledger.replan("night-4");
+        ledger.publish("night-4");
+    }
+
+    @Test
+    void voidCorrectionOutdatesNothing() {
+        nights(3);
+        ledger.admit("night-2-b", night("night-2"));
+        ledger.commit("night-2-b");
+        assertThat(staleKeys()).containsExactly("night-3");
+        ledger.apply(new Command.MarkVoid(ledger.run("night-2-b").id(), new WarehouseMark("w", 1, 1), false));
+
+        assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
+    void receiptsAloneTellWhatIsStaleAndWhatIsCleared() {
+        nights(3);
+        ledger.publish("other", report(BALANCES));
+        ledger.publish("night-2-b", night("night-2"));
+        ledger.publish("night-4", profile(null, ALLOW_STALE, "balance", BALANCES));
+        recoverFrom(ledger.receipts);
+
+        assertThat(staleKeys()).containsExactly("other");
+    }
+
+    @Test
+    void nightsOfEarlierReleasesAreOutdatedWholeButOnlyByNewCorrections() {
+        nights(4);
+        ledger.publish("night-1-b", night("night-1"));
+        recoverFrom(Lists.map(ledger.receipts, receipt -> {
+            RunProfile own = receipt.profile();
+            return receipt.with(new RunProfile(true, own.tables(), own.reads(), own.replaces(), null, own.indexes()));
+        }));
+        assertThat(staleKeys()).isEmpty();
+
+        ledger.publish("night-3-b", night("night-3"));
+        assertThat(staleKeys()).containsExactly("night-4");
+        assertThat(stale().of(ledger.run("night-4"))).containsExactly("balance", "moves");
+    }
+
+    @Test
+    void recordOfTheThousandthNightIsNoLargerThanTheSeconds() {
+        nights(2);
+        Receipt second = ledger.receipts.getLast();
+        recoverFrom(IntStream.rangeClosed(1, 999)
+                .mapToObj(n -> new Receipt(
+                        "one",
+                        n,
+                        "one-" + n + "-0",
+                        "night-" + n,
+                        "",
+                        false,
+                        0,
+                        second.drawn(),
+                        second.seriesEnds(),
+                        "{}",
+                        second.profile()
+                                .inTurn(n)
+                                .with(new Provenance(second.profile().provenance().readings(), n - 1, new TreeMap<>())),
+                        Retention.KEPT))
+                .toList());
+        ledger.publish("night-1000", night(null));
+        assertThat(Json.BINARY.writeValueAsBytes(ledger.run("night-1000").profile()).length)
+                .isLessThan(Json.BINARY.writeValueAsBytes(second.profile()).length + 8);
+
+        ledger.publish("night-2-b", night("night-2"));
+        assertThat(stale().madeStaleBy(ledger.run("night-2-b"))).hasSize(998);
+        assertThat(refusalOf("night-1001", night(null))).containsSubsequence("'night-3'", "'night-52'", "948 more");
+    }
+
+    private void recoverFrom(List<Receipt> receipts) {
+        ledger = new Scripted("two");
+        ledger.apply(new Command.CatchUp(receipts));
+    }
+
+    private void nights(int count) {
+        IntStream.rangeClosed(1, count).forEach(n -> ledger.publish("night-" + n, night(null)));
+    }
+
+    private String refusalOf(String key, RunProfile profile) {
+        Run run = ledger.admit(key, profile);
+        assertThat(run.result().refused()).isTrue();
+        return run.result().error();
+    }
+
+    private StaleTables stale() {
+        return ledger.view().published().stale();
+    }
+
+    private List<String> staleKeys() {
+        return Lists.map(Lists.filter(ledger.view().runs(), run -> !stale().of(run).isEmpty()), Run::key);
+    }
+
+    private static String balanceOf(String key) {
+        return key + "/balance/*.parquet";
+    }
+
+    private static RunProfile night(String replaces) {
+        return profile(replaces, Waivers.NONE, "balance", BALANCES);
+    }
+
+    private static RunProfile report(String path) {
+        return profile(null, Waivers.NONE, "sum", path);
+    }
+
+    /** A night also has the table {@code moves}, which comes from its input alone. */
+    private static RunProfile profile(String replaces, Waivers waivers, String table, String path) {
+        return new RunProfile(
+                        true,
+                        table.equals("balance") ? List.of(table, "moves") : List.of(table),
+                        List.of(path),
+                        replaces,
+                        null,
+                        new IndexUse(List.of(), List.of(), List.of(), List.of(), waivers))
+                .with(Provenance.of(List.of(Reading.ofAll(path, List.of(table)))));
+    }
+}
