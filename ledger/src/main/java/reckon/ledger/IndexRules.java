@@ -80,6 +80,7 @@ final class IndexRules {
                         claims.stream().map(this::otherColumns),
                         book.published().find(profile.replaces()).stream().map(this::released),
                         claims.stream().map(own -> unadopted(own.index(), series)),
+                        claims.stream().map(own -> MovedIndexes.objection(book, profile, own)),
                         indexes.oneOfEachKind(sharing).stream().map(run -> undeclared(run, series)),
                         sharing.reversed().stream().limit(1).map(run -> unguarded(run, series)),
                         claims.stream().map(this::violation))

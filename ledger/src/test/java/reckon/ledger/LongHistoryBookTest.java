@@ -117,7 +117,7 @@ class LongHistoryBookTest {
 
     private Claims claims(String index, int step) {
         Type type = random.nextInt(20) == 0 ? Type.INTEGER : Type.BIGINT;
-        return new Claims(index, List.of(new KeyColumn("id", type)), null, index + step, 1, List.of());
+        return new Claims(index, List.of(new KeyColumn("id", type)), null, index + step, 1);
     }
 
     private static List<Object> answersOf(Book book) {

@@ -39,6 +39,7 @@ class IndexTest {
                 .containsExactly(new UniqueIndex(
                         "i",
                         List.of(new KeyColumn("k", Type.of(Type.Kind.DATE))),
+                        "t",
                         null,
                         List.of(List.of("2027-01-04"))));
         assertThat(pipeline.steps())

@@ -3,6 +3,7 @@ package reckon.acceptance.nights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
+import reckon.acceptance.cluster.RunningCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,37 @@ class AdoptedNightsTest {
         assertThat(office.refusal("second", LINES + ON_IDS)).contains("--run " + office.key("first"));
         office.adoptRuns(LINES + ON_IDS, "first").expect(0);
         office.assertClaimed(LINES + ON_IDS);
+    }
+
+    @Test
+    void anIndexThatMovesToAnotherTableAsksForItsAdoptionsAgain() throws IOException {
+        String tables = LINES + "CREATE TABLE $own_billed AS FROM $own_lines WHERE id <> getvariable('held')::INT;";
+        String moved = tables.replace("WHERE", "ANTI JOIN claimed('$own') USING (id) WHERE")
+                + ON_IDS.replace("$own_lines", "$own_billed");
+        office.publish("first", tables, "variables", Map.of("held", "2"));
+        office.adoptRuns(tables + ON_IDS, "first").expect(0);
+
+        Object[] released = {"variables", Map.of("held", "-1")};
+        assertThat(office.refusal("second", moved, released)).contains("_lines", "--run " + office.key("first"));
+        assertThat(office.adopt(moved).out()).contains(office.key("first"));
+        office.adoptRuns(moved, "first").expect(0);
+        assertThat(RunningCluster.table(office.publish("second", moved, released), office.own("$own_billed")))
+                .singleElement()
+                .asString()
+                .startsWith("2,");
+
+        office.publish("renamed", moved.replace("$own_billed", "$own_charged"), released);
+    }
+
+    @Test
+    void aRenamedTableIsAdoptedAgainFromAQuery() {
+        String renamed = LINES + "CREATE TABLE $own_new AS FROM $own_lines;" + ON_IDS.replace("_lines", "_new");
+        office.publish("first", LINES);
+        office.adoptRuns(LINES + ON_IDS, "first").expect(0);
+        assertThat(office.refusal("second", renamed)).contains("--from");
+
+        office.adoptRuns(renamed, "first", "--from", "SELECT id FROM $own_lines").expect(0);
+        office.assertClaimed(renamed);
     }
 
     @Test

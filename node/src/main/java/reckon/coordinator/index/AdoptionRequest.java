@@ -1,5 +1,6 @@
 package reckon.coordinator.index;
 
+import reckon.ledger.MovedIndexes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -154,7 +155,9 @@ final class AdoptionRequest {
             changed.forEach(entry -> warnOf(name, entry));
             outcome.adopted.put(name, keysOf(changed, Indexes.Origin.ADOPTED));
             outcome.skipped.put(name, keysOf(after.entriesOf(name), Indexes.Origin.SKIPPED));
-            outcome.lacking.put(name, Lists.map(new Gaps(now, name).before(profile), Run::key));
+            Claims own = Lists.filter(profile.use().claims(), claims -> claims.index().equals(name)).getFirst();
+            List<Run> moved = Lists.map(services.majority().read(view -> MovedIndexes.adoptedElsewhere(view, profile, own)), Indexes.Entry::run);
+            outcome.lacking.put(name, Lists.map(Lists.join(moved, new Gaps(now, name).before(profile)), Run::key));
         }
         outcome.warnings.addAll(warnings);
         return outcome;
@@ -189,7 +192,7 @@ final class AdoptionRequest {
         IndexUse use = new IndexUse(
                 Lists.map(
                         List.copyOf(declared.indexes().keySet()),
-                        name -> new UniqueIndex(name, List.of(), null, null).claims()),
+                        name -> new UniqueIndex(name, List.of(), tableOf(name), null, null).claims()),
                 List.of(),
                 declared.series(),
                 declared.seriesPrefixes(),
@@ -205,7 +208,7 @@ final class AdoptionRequest {
                 .allMatch(entry -> entry.claims() == null
                         || (entry.origin() == Indexes.Origin.ADOPTED && runs.contains(entry.run())));
         Target target = new Target(
-                name,
+                name, tableOf(name),
                 declared.indexes().getOrDefault(name, List.of()),
                 typesAreOpen ? List.of() : before.indexes().columnsOf(name));
         ConstantClaims constants = new ConstantClaims(builder, request);
@@ -221,7 +224,7 @@ final class AdoptionRequest {
                     AdoptionSql.Keys keys = builder.ofTables(run, queryFor(run, target));
                     List<KeyColumn> columns = builder.columnsOf(keys, target, request);
                     published.put(keys, columns);
-                    target = new Target(name, target.names(), columns);
+                    target = new Target(name, target.table(), target.names(), columns);
                 }
             } catch (ReckonException e) {
                 if (e.kind() != ReckonException.Kind.USAGE) {
@@ -235,11 +238,15 @@ final class AdoptionRequest {
         return failures;
     }
 
+    private String tableOf(String index) {
+        return declared.indexedTables().getOrDefault(index, "");
+    }
+
     private String queryFor(Run run, Target target) {
         if (wish.from() != null) {
             return wish.from();
         }
-        String table = declared.indexedTables().getOrDefault(target.index(), "");
+        String table = target.table();
         require(
                 !run.hasTables() || builder.tablesOf(run).stream().anyMatch(table::equalsIgnoreCase),
                 "It has neither published the table %s nor recorded variables that give its keys.".formatted(table));

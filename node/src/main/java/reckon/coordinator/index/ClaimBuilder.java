@@ -67,9 +67,9 @@ public record ClaimBuilder(
     private static final Duration USUAL_PUBLICATION = Duration.ofSeconds(10);
 
     /** @param columns empty if neither a bound pipeline nor another run has fixed their types */
-    record Target(String index, List<String> names, List<KeyColumn> columns) {
+    record Target(String index, String table, List<String> names, List<KeyColumn> columns) {
         Target(UniqueIndex index) {
-            this(index.name(), Lists.map(index.columns(), KeyColumn::name), index.columns());
+            this(index.name(), index.table(), Lists.map(index.columns(), KeyColumn::name), index.columns());
         }
     }
 
@@ -297,7 +297,7 @@ public record ClaimBuilder(
         for (Map.Entry<Keys, List<KeyColumn>> each : runs) {
             List<OutputFile> own = ofTable(files, AdoptionSql.tableOf(adoptions.size()));
             String folder = folderOf(target.index, key, adoptions.size());
-            Claims claims = Claims.of(target.index, each.getValue(), folder, own);
+            Claims claims = Claims.of(target.index, each.getValue(), folder, own).on(target.table);
             compareCounts(each.getKey().run(), claims, scene);
             folders.put(folder, own);
             adoptions.add(new Amendment.Adopted(

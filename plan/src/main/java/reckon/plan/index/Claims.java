@@ -2,6 +2,8 @@ package reckon.plan.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Locale;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +25,7 @@ import reckon.plan.TaskReport.OutputFile;
  * @param constantKeys each value as DuckDB writes it in UTC, so that equal keys have equal texts; null if they are in files
  * @param folder the name of those files' folder under the warehouse's {@code .reckon/claims}; null until they are written
  * @param spans of the keys in those files, as far as they are known
+ * @param table in lower case, the one that the index was on when they were declared or adopted; null up to stored format 7
  */
 public record Claims(
         String index,
@@ -30,7 +33,8 @@ public record Claims(
         @Nullable List<List<String>> constantKeys,
         @Nullable String folder,
         long count,
-        List<Span> spans) {
+        List<Span> spans,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String table) {
 
     /** No table of a pipeline can start with a dot. */
     private static final String TABLE_PREFIX = ".claims-";
@@ -60,13 +64,17 @@ public record Claims(
             @Nullable List<List<String>> constantKeys,
             @Nullable String folder,
             long count) {
-        this(index, columns, constantKeys, folder, count, List.of());
+        this(index, columns, constantKeys, folder, count, List.of(), null);
+    }
+
+    public Claims on(@Nullable String indexed) {
+        return new Claims(index, columns, constantKeys, folder, count, spans, indexed == null ? null : indexed.toLowerCase(Locale.ROOT));
     }
 
     /** The keys in these files, which are kept in that folder. */
     public static Claims of(String index, List<KeyColumn> columns, String folder, List<OutputFile> files) {
         List<Span> spans = TableOutline.of(files).map(TableOutline::spans).orElse(List.of());
-        return new Claims(index, columns, null, folder, rowsIn(files), spans);
+        return new Claims(index, columns, null, folder, rowsIn(files), spans, null);
     }
 
     /** The test of a lookup's rows that those beyond all of its claims fail, if the greatest is known. */
@@ -128,6 +136,6 @@ public record Claims(
     /** @param files all that the run commits, among which every hidden table has at least one */
     public Claims writtenAs(List<OutputFile> files) {
         List<OutputFile> own = Lists.filter(files, file -> file.table().equals(tableOf(index)));
-        return own.isEmpty() ? this : of(index, columns, folderOf(own), own);
+        return own.isEmpty() ? this : of(index, columns, folderOf(own), own).on(table);
     }
 }

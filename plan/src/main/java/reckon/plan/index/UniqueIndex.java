@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A pipeline's {@code CREATE UNIQUE INDEX}.
  *
  * @param name in lower case
+ * @param table the one that it is on
  * @param output the published table that it is on; null for a temporary one
  * @param constantKeys its keys as in {@link Claims#constantKeys}, if the table reads only variables; else null, and the
  *     workers write them
@@ -14,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 public record UniqueIndex(
         String name,
         List<KeyColumn> columns,
+        String table,
         @Nullable String output,
         @Nullable List<List<String>> constantKeys) {
 
     /** What a run claims, as far as admission can tell. {@link Claims#writtenAs} completes it. */
     public Claims claims() {
-        return new Claims(name, columns, constantKeys, null, constantKeys == null ? 0 : constantKeys.size());
+        return new Claims(name, columns, constantKeys, null, constantKeys == null ? 0 : constantKeys.size()).on(table);
     }
 }

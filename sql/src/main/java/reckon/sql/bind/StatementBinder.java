@@ -156,6 +156,7 @@ final class StatementBinder {
         UniqueIndex index = new UniqueIndex(
                 definition.key(),
                 statement.columns(),
+                name,
                 names.outputs().filter(name::equalsIgnoreCase).findFirst().orElse(null),
                 origins.constantKeys(read.step(), keys, plain));
         indexes.add(index);
