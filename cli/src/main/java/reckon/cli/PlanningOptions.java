@@ -139,6 +139,6 @@ final class PlanningOptions {
                 priority.text(),
                 PipelineFile.placesOf(pipeline.mounts),
                 waivers.dropKeys(),
- waivers.allowStale());
+                waivers.allowStale());
     }
 }

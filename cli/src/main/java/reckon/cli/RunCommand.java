@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -75,7 +74,8 @@ final class RunCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-stale",
-            description = "Read tables that were computed from a run which has since been replaced, and clear them for all readers.")
+            description =
+                    "Read tables that were computed from a run which has since been replaced, and clear them for all readers.")
     boolean allowStale;
 
     @Option(

@@ -37,7 +37,8 @@ public final class MovedIndexes {
                 : Lists.filter(
                         published.indexes().entriesOf(own.index()),
                         entry -> entry.claims() != null
-                                && others.contains(Objects.toString(entry.claims().table(), ""))
+                                && others.contains(
+                                        Objects.toString(entry.claims().table(), ""))
                                 && published.stands(entry.run())
                                 && !entry.run().key().equals(pipeline.replaces())
                                 && !entry.run().profile().use().declared().contains(own.index())
@@ -46,7 +47,8 @@ public final class MovedIndexes {
 
     static Optional<String> objection(LedgerView ledger, RunProfile pipeline, Claims own) {
         List<Indexes.Entry> moved = adoptedElsewhere(ledger, pipeline, own);
-        List<String> keys = moved.stream().limit(NAMED_RUNS).map(entry -> entry.run().key()).toList();
+        List<String> keys =
+                moved.stream().limit(NAMED_RUNS).map(entry -> entry.run().key()).toList();
         return moved.stream().findFirst().map(first -> """
                 %d run(s) were adopted into the unique index %s while it was on the table %s, and this pipeline has it on %s, \
                 so their claims may not be what they billed. Build them again:

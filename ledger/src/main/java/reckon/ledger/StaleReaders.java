@@ -34,9 +34,13 @@ final class StaleReaders {
             return run;
         }
         return run.with(run.profile()
-                .with(run.buildsClaims()
-                        ? Provenance.of(List.of())
-                        : new Provenance(planned.readings(), published.lastTurn(), new TreeMap<>(published.stale().inTheWayOf(run)))));
+                .with(
+                        run.buildsClaims()
+                                ? Provenance.of(List.of())
+                                : new Provenance(
+                                        planned.readings(),
+                                        published.lastTurn(),
+                                        new TreeMap<>(published.stale().inTheWayOf(run)))));
     }
 
     /** An exact key reads a replaced run on purpose only if the correction was there first. */
@@ -61,13 +65,13 @@ final class StaleReaders {
                 as they are, give --allow-stale once. Otherwise run each of these again, in this order, with its own input \
                 and variables, a new key and:
                 %s%s""".formatted(
-                        tables.entrySet().stream()
-                                .limit(NAMED_RUNS)
-                                .map(own -> "    --replaces '%s'  # %s"
-                                        .formatted(own.getKey(), String.join(", ", own.getValue())))
-                                .collect(Collectors.joining("\n")),
-                        tables.size() > NAMED_RUNS
-                                ? "\n    and %d more, which the next refusal names".formatted(tables.size() - NAMED_RUNS)
-                                : ""));
+                tables.entrySet().stream()
+                        .limit(NAMED_RUNS)
+                        .map(own ->
+                                "    --replaces '%s'  # %s".formatted(own.getKey(), String.join(", ", own.getValue())))
+                        .collect(Collectors.joining("\n")),
+                tables.size() > NAMED_RUNS
+                        ? "\n    and %d more, which the next refusal names".formatted(tables.size() - NAMED_RUNS)
+                        : ""));
     }
 }

@@ -1,7 +1,5 @@
 package reckon.ledger;
 
-import java.util.SequencedMap;
-import reckon.plan.Retention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -16,6 +15,7 @@ import reckon.plan.Lists;
 import reckon.plan.Provenance;
 import reckon.plan.PublishedPath;
 import reckon.plan.Reading;
+import reckon.plan.Retention;
 import reckon.plan.TableOutline;
 
 /**

@@ -49,7 +49,7 @@ final class Turns {
             if (run.state() == State.QUEUED && line.obstacleOf(run).isEmpty() && isCurrent(run)) {
                 book.unlessReached(run.terms().lastSeen())
                         .or(() -> IndexRules.beforeStart(book, run.key(), run.profile(), run.isTrial()))
-.or(() -> StaleReaders.beforeStart(run, book.published()))
+                        .or(() -> StaleReaders.beforeStart(run, book.published()))
                         .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
                 line = new Line();
             }

@@ -2,20 +2,19 @@ package reckon.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import reckon.plan.WarehouseMark;
-import reckon.plan.Receipt;
-import reckon.plan.Retention;
-import reckon.plan.Json;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Provenance;
 import reckon.plan.Reading;
+import reckon.plan.Receipt;
+import reckon.plan.Retention;
 import reckon.plan.RunProfile;
-import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.WarehouseMark;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
 
@@ -60,8 +59,7 @@ class StaleTablesTest {
         }
         ledger.publish("night-1-b", night("night-1"));
 
-        assertThat(refusalOf("sum", report(balanceOf("night-4"))))
-                .containsSubsequence("night-2", "night-3", "night-4");
+        assertThat(refusalOf("sum", report(balanceOf("night-4")))).containsSubsequence("night-2", "night-3", "night-4");
     }
 
     @Test
@@ -211,7 +209,8 @@ class StaleTablesTest {
                         "{}",
                         second.profile()
                                 .inTurn(n)
-                                .with(new Provenance(second.profile().provenance().readings(), n - 1, new TreeMap<>())),
+                                .with(new Provenance(
+                                        second.profile().provenance().readings(), n - 1, new TreeMap<>())),
                         Retention.KEPT))
                 .toList());
         ledger.publish("night-1000", night(null));
@@ -243,7 +242,8 @@ class StaleTablesTest {
     }
 
     private List<String> staleKeys() {
-        return Lists.map(Lists.filter(ledger.view().runs(), run -> !stale().of(run).isEmpty()), Run::key);
+        return Lists.map(
+                Lists.filter(ledger.view().runs(), run -> !stale().of(run).isEmpty()), Run::key);
     }
 
     private static String balanceOf(String key) {

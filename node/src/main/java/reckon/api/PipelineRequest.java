@@ -54,7 +54,7 @@ public record PipelineRequest(
         String priority,
         SortedMap<String, String> mounts,
         Boolean dropKeys,
- Boolean allowStale) {
+        Boolean allowStale) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -67,7 +67,7 @@ public record PipelineRequest(
         }
         allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
         dropKeys = Objects.requireNonNullElse(dropKeys, false);
- allowStale = Objects.requireNonNullElse(allowStale, false);
+        allowStale = Objects.requireNonNullElse(allowStale, false);
         dryRun = Objects.requireNonNullElse(dryRun, false);
         priority =
                 Priority.parse(Objects.requireNonNullElse(priority, "normal")).text();
@@ -99,7 +99,7 @@ public record PipelineRequest(
                         again ? "again" : "",
                         allowDuplicates ? "allow_duplicates" : "",
                         allowGaps ? "allow_gaps" : "",
- allowStale ? "allow_stale" : "",
+                        allowStale ? "allow_stale" : "",
                         dropKeys ? "drop_keys" : "",
                         replaces != null ? "replaces" : "")
                 .filter(field -> !field.isEmpty())

@@ -147,8 +147,8 @@ record RunViews(
                                 Instant.ofEpochMilli(ended.expiresAtMillis()).toString())
                         .orElse(null),
                 majority.read(view -> view.published().indexes().skippedBy(run)),
- majority.read(view -> view.published().stale().of(run)),
- majority.read(view -> view.published().stale().madeStaleBy(run)),
+                majority.read(view -> view.published().stale().of(run)),
+                majority.read(view -> view.published().stale().madeStaleBy(run)),
                 Lists.join(
                         noticeOf(run.isTrial()),
                         planner.warningsOf(run.key()),
@@ -264,7 +264,9 @@ record RunViews(
                 0,
                 isTrial,
                 null,
-                List.of(),List.of(),List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
                 noticeOf(isTrial),
                 RunStatus.Figures.NONE);
     }

@@ -62,7 +62,14 @@ public record RunProfile(
 
     public RunProfile inTurn(long number) {
         return new RunProfile(
-                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.inTurn(number), contents, provenance);
+                recorded,
+                tables,
+                reads,
+                replaces,
+                night,
+                indexes == null ? null : indexes.inTurn(number),
+                contents,
+                provenance);
     }
 
     /** With the claims and the contents that these files of the run hold. */
@@ -72,7 +79,14 @@ public record RunProfile(
                 .filter(outline -> !Claims.isTable(outline.table()))
                 .toList();
         return new RunProfile(
-                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.writtenAs(files), outlines, provenance);
+                recorded,
+                tables,
+                reads,
+                replaces,
+                night,
+                indexes == null ? null : indexes.writtenAs(files),
+                outlines,
+                provenance);
     }
 
     /** Whether two executions of a run have left the same claims and contents. */

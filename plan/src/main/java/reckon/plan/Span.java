@@ -30,7 +30,11 @@ public record Span(String column, boolean text, String least, String greatest) {
     public static List<Span> ofAll(List<List<Span>> parts) {
         return parts.stream()
                 .reduce((some, others) -> some.stream()
-                        .flatMap(span -> of(span.column, others).filter(other -> other.text == span.text).map(span::with).stream())
+                        .flatMap(span ->
+                                of(span.column, others)
+                                        .filter(other -> other.text == span.text)
+                                        .map(span::with)
+                                        .stream())
                         .toList())
                 .orElse(List.of());
     }

@@ -3,7 +3,6 @@ package reckon.acceptance.nights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
-import reckon.acceptance.cluster.RunningCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 
 /** A run that declared no index gets claims only on an operator's word, and only those of what it billed. */
@@ -72,7 +72,8 @@ class AdoptedNightsTest {
         office.adoptRuns(LINES + ON_IDS, "first").expect(0);
         assertThat(office.refusal("second", renamed)).contains("--from");
 
-        office.adoptRuns(renamed, "first", "--from", "SELECT id FROM $own_lines").expect(0);
+        office.adoptRuns(renamed, "first", "--from", "SELECT id FROM $own_lines")
+                .expect(0);
         office.assertClaimed(renamed);
     }
 

@@ -72,7 +72,9 @@ class CarriedBalanceTest {
         office.publish("of-9", report + 9);
 
         assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("night-3"), key("of-2"));
-        office.publish("early", "CREATE TABLE $own_sum AS FROM 'published/$own-night-*/$own_balance/*.parquet' WHERE night <= 2");
+        office.publish(
+                "early",
+                "CREATE TABLE $own_sum AS FROM 'published/$own-night-*/$own_balance/*.parquet' WHERE night <= 2");
         assertThat(madeStale(correct("night-2-c", "night-2-b", 9))).contains(key("of-9"));
     }
 
@@ -129,7 +131,11 @@ class CarriedBalanceTest {
     }
 
     private static List<String> madeStale(JsonNode correction) {
-        return correction.path("made_stale").valueStream().map(JsonNode::asString).toList();
+        return correction
+                .path("made_stale")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
     }
 
     private static Map<String, String> variables(int n, int amount) {

@@ -1,6 +1,5 @@
 package reckon.coordinator.admission;
 
-import reckon.coordinator.planning.Readings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.EarlierInput;
+import reckon.coordinator.planning.Readings;
 import reckon.coordinator.planning.StrayCorrections;
 import reckon.coordinator.records.AdmittedPlan;
 import reckon.coordinator.records.InputVersions;

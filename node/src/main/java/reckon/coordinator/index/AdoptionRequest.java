@@ -1,6 +1,5 @@
 package reckon.coordinator.index;
 
-import reckon.ledger.MovedIndexes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -21,6 +20,7 @@ import reckon.coordinator.member.Majority;
 import reckon.ledger.Gaps;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
+import reckon.ledger.MovedIndexes;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
@@ -155,8 +155,11 @@ final class AdoptionRequest {
             changed.forEach(entry -> warnOf(name, entry));
             outcome.adopted.put(name, keysOf(changed, Indexes.Origin.ADOPTED));
             outcome.skipped.put(name, keysOf(after.entriesOf(name), Indexes.Origin.SKIPPED));
-            Claims own = Lists.filter(profile.use().claims(), claims -> claims.index().equals(name)).getFirst();
-            List<Run> moved = Lists.map(services.majority().read(view -> MovedIndexes.adoptedElsewhere(view, profile, own)), Indexes.Entry::run);
+            Claims own = Lists.filter(
+                            profile.use().claims(), claims -> claims.index().equals(name))
+                    .getFirst();
+            List<Run> moved = Lists.map(
+                    majority.read(view -> MovedIndexes.adoptedElsewhere(view, profile, own)), Indexes.Entry::run);
             outcome.lacking.put(name, Lists.map(Lists.join(moved, new Gaps(now, name).before(profile)), Run::key));
         }
         outcome.warnings.addAll(warnings);
@@ -208,7 +211,8 @@ final class AdoptionRequest {
                 .allMatch(entry -> entry.claims() == null
                         || (entry.origin() == Indexes.Origin.ADOPTED && runs.contains(entry.run())));
         Target target = new Target(
-                name, tableOf(name),
+                name,
+                tableOf(name),
                 declared.indexes().getOrDefault(name, List.of()),
                 typesAreOpen ? List.of() : before.indexes().columnsOf(name));
         ConstantClaims constants = new ConstantClaims(builder, request);

@@ -297,7 +297,8 @@ public record ClaimBuilder(
         for (Map.Entry<Keys, List<KeyColumn>> each : runs) {
             List<OutputFile> own = ofTable(files, AdoptionSql.tableOf(adoptions.size()));
             String folder = folderOf(target.index, key, adoptions.size());
-            Claims claims = Claims.of(target.index, each.getValue(), folder, own).on(target.table);
+            Claims claims =
+                    Claims.of(target.index, each.getValue(), folder, own).on(target.table);
             compareCounts(each.getKey().run(), claims, scene);
             folders.put(folder, own);
             adoptions.add(new Amendment.Adopted(

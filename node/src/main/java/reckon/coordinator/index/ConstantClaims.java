@@ -62,7 +62,11 @@ record ConstantClaims(ClaimBuilder builder, PipelineRequest request) {
             Map<AdoptionSql.Keys, List<KeyColumn>> queries = new LinkedHashMap<>();
             byRun.forEach(
                     (run, own) -> queries.put(AdoptionSql.ofConstants(run, own.columns(), keysOf(own)), own.columns()));
-            var target = new ClaimBuilder.Target(any.index(), Objects.requireNonNull(any.table()), Lists.map(any.columns(), KeyColumn::name), any.columns());
+            var target = new ClaimBuilder.Target(
+                    any.index(),
+                    Objects.requireNonNull(any.table()),
+                    Lists.map(any.columns(), KeyColumn::name),
+                    any.columns());
             builder.adopt(target, queries, request, ClaimBuilder.Scene.NONE);
             return;
         }

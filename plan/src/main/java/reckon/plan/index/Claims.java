@@ -2,9 +2,9 @@ package reckon.plan.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Locale;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -34,7 +34,7 @@ public record Claims(
         @Nullable String folder,
         long count,
         List<Span> spans,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String table) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String table) {
 
     /** No table of a pipeline can start with a dot. */
     private static final String TABLE_PREFIX = ".claims-";
@@ -68,7 +68,14 @@ public record Claims(
     }
 
     public Claims on(@Nullable String indexed) {
-        return new Claims(index, columns, constantKeys, folder, count, spans, indexed == null ? null : indexed.toLowerCase(Locale.ROOT));
+        return new Claims(
+                index,
+                columns,
+                constantKeys,
+                folder,
+                count,
+                spans,
+                indexed == null ? null : indexed.toLowerCase(Locale.ROOT));
     }
 
     /** The keys in these files, which are kept in that folder. */
