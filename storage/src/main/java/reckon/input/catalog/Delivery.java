@@ -77,7 +77,7 @@ public final class Delivery {
 
     /** @param beside by path, the checksums that lie beside the files. Those of the list go first. */
     public void requireAsListed(List<Source> sources, Map<String, String> beside) {
-        beside.forEach(checksums::putIfAbsent);
+        beside.forEach((path, sum) -> checksums.putIfAbsent(path, sum));
         if (expected.isEmpty() && checksums.isEmpty()) {
             return;
         }
