@@ -66,8 +66,22 @@ public final class Raising {
 
     private static final Set<String> DATE_PARTS = Set.of("year", "quarter", "month", "day", "week", "dow", "doy");
     /** Their failures are of the kinds that TRY catches. */
-    private static final Set<String> CATCHABLE_FUNCTIONS =
-            Set.of("+", "-", "*", "/", "//", "%", "abs", "round", "ln", "log", "sqrt");
+    private static final Set<String> CATCHABLE_FUNCTIONS = Set.of(
+            "+",
+            "-",
+            "*",
+            "/",
+            "//",
+            "%",
+            "abs",
+            "round",
+            "ln",
+            "log",
+            "sqrt",
+            "exact double",
+            "exact fraction",
+            "exact whole",
+            "exact tried whole");
 
     private static final List<Kind> SIGNED =
             List.of(Kind.TINYINT, Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.HUGEINT);

@@ -17,9 +17,11 @@ import reckon.sql.cast.CastApi;
 import reckon.sql.cast.CastsToNanoseconds;
 import reckon.sql.cast.InstantsToBytes;
 import reckon.sql.cast.NanosecondCasts;
+import reckon.sql.cast.RoundedCasts;
 import reckon.sql.cast.TimeGuards;
 import reckon.sql.cast.WholeText;
 import reckon.sql.cast.WrittenCasts;
+import reckon.sql.dialect.ExactFunctions;
 import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.dialect.ReleasedFunctions;
 import reckon.sql.dialect.ReleasedNumbers;
@@ -160,7 +162,9 @@ public final class Databases {
         NanosecondCasts.register(connection);
         CastsToNanoseconds.register(connection);
         InstantsToBytes.register(connection);
+        RoundedCasts.register(connection);
         ReleasedNumbers.register(connection);
+        ExactFunctions.register(connection);
         ShiftedNanoseconds.register(connection);
     }
 

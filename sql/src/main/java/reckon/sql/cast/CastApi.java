@@ -30,12 +30,17 @@ public enum CastApi {
     CAST_FUNCTION_SET_TARGET_TYPE,
     COLUMN_LOGICAL_TYPE,
     CREATE_CAST_FUNCTION,
+    CREATE_DECIMAL_TYPE,
+    CREATE_LOGICAL_TYPE,
     DATA_CHUNK_GET_VECTOR,
+    DECIMAL_SCALE,
+    DECIMAL_WIDTH,
     DESTROY_CAST_FUNCTION,
     DESTROY_DATA_CHUNK,
     DESTROY_LOGICAL_TYPE,
     DESTROY_RESULT,
     FETCH_CHUNK,
+    GET_TYPE_ID,
     QUERY,
     REGISTER_CAST_FUNCTION,
     RESULT_ERROR,
@@ -43,6 +48,7 @@ public enum CastApi {
     VALIDITY_ROW_IS_VALID,
     VECTOR_ASSIGN_STRING_ELEMENT,
     VECTOR_ENSURE_VALIDITY_WRITABLE,
+    VECTOR_GET_COLUMN_TYPE,
     VECTOR_GET_DATA,
     VECTOR_GET_VALIDITY;
 
@@ -94,7 +100,7 @@ public enum CastApi {
         }
     }
 
-    private static void require(long state) {
+    static void require(long state) {
         if ((int) state != 0) {
             throw new IllegalStateException("DuckDB refused to replace a cast");
         }

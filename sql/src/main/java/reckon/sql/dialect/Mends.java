@@ -65,7 +65,8 @@ public final class Mends {
                 new OrderedOffsets(),
                 new FiniteVariances(),
                 new JsonInstants(session),
-                new ReleasedArguments());
+                new ReleasedArguments(),
+                new ExactFormulas(macros));
     }
 
     /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. A macro's columns keep their names from here on. */

@@ -7,15 +7,7 @@ import reckon.plan.Lists;
 /** Macros that give functions the results of DuckDB 1.5, where 2.0 changed them and kept no switch. Every database has them. */
 public final class ReleasedFunctions {
     /** The functions that the macros hide. A plan has their formulas already. */
-    public static final Set<String> HIDDEN =
-            Set.of("round_even", "roundbankers", "epoch_ms", "date_trunc", "datetrunc", "fmod");
-
-    /** 1.5 takes the DOUBLE nearest to 68.525 for the tie that it stands for. Of a DECIMAL, only 2.0 has the exact cents. */
-    private static final String ROUND_EVEN = """
-            (x, n) AS CASE WHEN typeof(x) IN ('DOUBLE', 'FLOAT') \
-            THEN system.main.cast_to_type(CASE WHEN system.main.abs(x) * system.main.power(10, n + 1) % 10 = 5 \
-            THEN system.main.round(x / 2, n) * 2 ELSE system.main.round(x, n) END, system.main.round_even(x, n)) \
-            ELSE system.main.round_even(x, n) END""";
+    public static final Set<String> HIDDEN = Set.of("epoch_ms", "date_trunc", "datetrunc", "fmod");
 
     /** 2.0 rounds, so that a month's last microsecond would fall into the next. */
     private static final String EPOCH_MS = """
@@ -35,8 +27,6 @@ public final class ReleasedFunctions {
                     FiniteVariances.MACRO,
                     JsonInstants.MACRO,
                     "CREATE MACRO fmod" + FMOD,
-                    "CREATE MACRO round_even" + ROUND_EVEN,
-                    "CREATE MACRO roundbankers" + ROUND_EVEN,
                     "CREATE MACRO epoch_ms" + EPOCH_MS,
                     "CREATE MACRO date_trunc" + DATE_TRUNC,
                     "CREATE MACRO datetrunc" + DATE_TRUNC));

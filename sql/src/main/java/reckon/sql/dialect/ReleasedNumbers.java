@@ -15,18 +15,29 @@ import java.util.List;
 import java.util.Locale;
 import reckon.plan.Lists;
 import reckon.sql.NativeCalls;
+import reckon.sql.exact.Rounding;
 
 /**
  * Replaces the functions of FLOAT and DOUBLE that DuckDB 2.0 changed with those of 1.5, in every database. A macro would
  * compute its argument several times, which is wrong for {@code random()} and doubles at each nested call.
  *
- * <p>2.0 rounds the DOUBLE nearest to 85.975 down, by its binary value, where 1.5 takes it for the tie that it stands for.
- * And 2.0 answers a bad argument with NaN, which is greater than any cap, where 1.5 raises.
+ * <p>2.0 answers a bad argument with NaN, which is greater than any cap, where 1.5 raises. And it rounds the DOUBLE nearest
+ * to 85.975 down, by its binary value, so all that round follow {@link Rounding}.
  */
 public final class ReleasedNumbers {
     private static final List<NumberOverload> OVERLOADS = List.of(
-            new NumberOverload("round", List.of(DOUBLE, INTEGER), ReleasedNumbers::round),
-            new NumberOverload("round", List.of(FLOAT, INTEGER), ReleasedNumbers::round),
+            rounding("round", Rounding.ROUND, DOUBLE),
+            rounding("round", Rounding.ROUND, DOUBLE, INTEGER),
+            rounding("round", Rounding.ROUND, FLOAT, INTEGER),
+            rounding("round_even", Rounding.ROUND_EVEN, DOUBLE, INTEGER),
+            rounding("round_even", Rounding.ROUND_EVEN, FLOAT, INTEGER),
+            rounding("roundbankers", Rounding.ROUND_EVEN, DOUBLE, INTEGER),
+            rounding("roundbankers", Rounding.ROUND_EVEN, FLOAT, INTEGER),
+            rounding("trunc", Rounding.TRUNC, DOUBLE),
+            rounding("trunc", Rounding.TRUNC, DOUBLE, INTEGER),
+            rounding("ceil", Rounding.CEIL, DOUBLE),
+            rounding("ceiling", Rounding.CEIL, DOUBLE),
+            rounding("floor", Rounding.FLOOR, DOUBLE),
             new NumberOverload(
                     "sqrt",
                     List.of(DOUBLE),
@@ -116,18 +127,9 @@ public final class ReleasedNumbers {
         ScalarApi.reportingFailure(call, tag -> OVERLOADS.get(tag - 1).compute(chunk, output));
     }
 
-    private static double round(double value, double digits) {
-        double unit = Math.pow(10, Math.abs(digits));
-        double rounded = digits < 0 ? nearestWhole(value / unit) * unit : nearestWhole(value * unit) / unit;
-        if (Double.isFinite(rounded)) {
-            return rounded;
-        }
-        return digits < 0 ? 0 : value;
-    }
-
-    /** A tie goes away from zero. Adding 0.5 would also carry the DOUBLE just below a tie over it. */
-    private static double nearestWhole(double value) {
-        return Math.copySign(Math.floor(Math.abs(value) + Math.nextDown(0.5)), value);
+    private static NumberOverload rounding(String name, Rounding rounding, NumberOverload.Width... parameters) {
+        return new NumberOverload(
+                name, List.of(parameters), (x, digits) -> rounding.of(x, parameters.length == 1 ? 0 : (int) digits));
     }
 
     private static double logarithm(double base, double value) {

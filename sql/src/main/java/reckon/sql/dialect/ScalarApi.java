@@ -13,6 +13,7 @@ import reckon.sql.NativeCalls;
 enum ScalarApi {
     CREATE_LOGICAL_TYPE,
     CREATE_SCALAR_FUNCTION,
+    DATA_CHUNK_GET_COLUMN_COUNT,
     DATA_CHUNK_GET_SIZE,
     DATA_CHUNK_GET_VECTOR,
     DESTROY_LOGICAL_TYPE,
@@ -25,9 +26,15 @@ enum ScalarApi {
     SCALAR_FUNCTION_SET_FUNCTION,
     SCALAR_FUNCTION_SET_NAME,
     SCALAR_FUNCTION_SET_RETURN_TYPE,
+    SCALAR_FUNCTION_SET_SPECIAL_HANDLING,
+    SCALAR_FUNCTION_SET_VARARGS,
+    VECTOR_ASSIGN_STRING_ELEMENT,
     VECTOR_ENSURE_VALIDITY_WRITABLE,
     VECTOR_GET_DATA,
     VECTOR_GET_VALIDITY;
+
+    private static final int VARCHAR = 17;
+    private static final int ANY = 34;
 
     @SuppressWarnings("ImmutableEnumChecker") // An address of length zero.
     private final MemorySegment function = NativeCalls.function(name());
@@ -39,8 +46,28 @@ enum ScalarApi {
      * @param tag tells the callback which overload is called; not 0
      */
     static void replace(long connection, String name, List<Integer> parameters, int result, long tag, long callback) {
+        register(CREATE_SCALAR_FUNCTION.call(), connection, name, parameters, result, tag, callback);
+    }
+
+    /** The same for a function of a text and then any values, which is called for NULLs too. */
+    static void addVariadic(long connection, String name, int result, long tag, long callback) {
+        long overload = CREATE_SCALAR_FUNCTION.call();
         try (Arena arena = Arena.ofConfined()) {
-            long overload = CREATE_SCALAR_FUNCTION.call();
+            SCALAR_FUNCTION_SET_VARARGS.callWithType(overload, ANY, arena);
+        }
+        SCALAR_FUNCTION_SET_SPECIAL_HANDLING.call(overload);
+        register(overload, connection, name, List.of(VARCHAR), result, tag, callback);
+    }
+
+    private static void register(
+            long overload,
+            long connection,
+            String name,
+            List<Integer> parameters,
+            int result,
+            long tag,
+            long callback) {
+        try (Arena arena = Arena.ofConfined()) {
             SCALAR_FUNCTION_SET_NAME.call(overload, arena.allocateFrom(name).address());
             parameters.forEach(parameter -> SCALAR_FUNCTION_ADD_PARAMETER.callWithType(overload, parameter, arena));
             SCALAR_FUNCTION_SET_RETURN_TYPE.callWithType(overload, result, arena);

@@ -79,16 +79,31 @@ public final class GeneratedNames {
                 .noneMatch(sql.at(keyword - 1)::is);
     }
 
-    private void inSelect(int select) {
+    /** What the SELECT at this token selects. */
+    public static List<Fragment> columnsOf(Fragment sql, int select) {
+        int first = firstColumn(sql, select);
+        return sql.items(first, endOfColumns(sql, first));
+    }
+
+    private static int firstColumn(Fragment sql, int select) {
         int first = select
                 + (sql.at(select + 1).is("distinct") || sql.at(select + 1).is("all") ? 2 : 1);
-        first = sql.at(first).is("on") ? sql.closing(first + 1) + 1 : first;
+        return sql.at(first).is("on") ? sql.closing(first + 1) + 1 : first;
+    }
+
+    private static int endOfColumns(Fragment sql, int first) {
         int end = sql.next(first, AFTER_COLUMNS);
         while (end > first
                 && (sql.at(end - 1).is("distinct")
                         || (sql.at(end - 1).is("within") && sql.at(end + 1).is("(")))) {
             end = sql.next(end + 1, AFTER_COLUMNS);
         }
+        return end;
+    }
+
+    private void inSelect(int select) {
+        int first = firstColumn(sql, select);
+        int end = endOfColumns(sql, first);
         int window = sql.next(end, "window", "select");
         addAliases(
                 first,

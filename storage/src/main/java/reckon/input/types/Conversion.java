@@ -152,7 +152,7 @@ public final class Conversion {
             return inMicroseconds(value, to);
         }
         if (from.kind() == Kind.DOUBLE && !to.isFloatingPoint() && to.kind() != Kind.VARCHAR) {
-            String inexact = "%1$s <> trunc(%1$s) OR abs(%1$s) >= %2$d".formatted(value, FIRST_INEXACT_DOUBLE);
+            String inexact = "%1$s %% 1 <> 0 OR abs(%1$s) >= %2$d".formatted(value, FIRST_INEXACT_DOUBLE);
             return cast(unless(inexact, value, "is a DOUBLE that is no exact " + to), Type.BIGINT);
         }
         if (from.isExact() && to.kind() == Kind.DECIMAL && from.scale() < to.scale()) {

@@ -145,16 +145,18 @@ final class Quantiles {
         return template(SIGNED, result.type(), result, zero, result, nan, result, result);
     }
 
-    /** The value on one side of the fraction's position. */
+    /** The value on one side of the fraction's position. SQL's floor and ceil would overlook the position's last bits. */
     private Expr at(String side, Expr fraction) {
-        Expr index = Expr.call(side, Type.DOUBLE, position(total.ref(), fraction));
+        Expr position = position(total.ref(), fraction);
+        Expr index = side.equals("floor")
+                ? template("? - ? % 1", Type.DOUBLE, position, position)
+                : template("? - ? % 1 + sign(? % 1)", Type.DOUBLE, position, position, position);
         return first(template("CAST(? AS DOUBLE) > ?", Type.BOOLEAN, soFar.ref(), index));
     }
 
     /** How far the position lies from the lower value to the higher. */
     private Expr weight(Expr fraction) {
-        Expr position = position(count, fraction);
-        return template("? - floor(?)", Type.DOUBLE, position, position);
+        return template("? % 1", Type.DOUBLE, position(count, fraction));
     }
 
     private static Expr position(Expr count, Expr fraction) {

@@ -1,0 +1,231 @@
+package reckon.sql.dialect;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reckon.sql.Sql;
+import reckon.sql.exact.Program;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Operand;
+import reckon.sql.script.Token;
+
+/**
+ * Writes each rounded or cast {@link Formula} of some SQL as a call of {@link ExactFunctions}, and each comparison within.
+ *
+ * <p>A formula goes by a key, which leaves out brackets and the names of tables. So one in GROUP BY is rewritten if, and
+ * only if, its selected copy is.
+ */
+final class ExactCalls {
+    /** Before the key, in the words of a call that is only bound. */
+    static final String MARK = " for ";
+
+    private static final Pattern DECIMAL = Pattern.compile("dec|decimal|numeric");
+    private static final Pattern INTEGER = Pattern.compile(
+            "u?(tiny|small|big)?int|hugeint|u?integer|u?int(1|2|4|8|16|32|64)|int128|long|short|signed");
+
+    private final Predicate<String> isChosen;
+    private final boolean isMarked;
+    private final SequencedSet<String> keys = new LinkedHashSet<>();
+
+    /** @param isChosen by its key, whether a formula is rewritten. The formulas within one that is not are asked too. */
+    ExactCalls(Predicate<String> isChosen, boolean isMarked) {
+        this.isChosen = isChosen;
+        this.isMarked = isMarked;
+    }
+
+    /** Of the formulas that were met, outer ones first. */
+    SequencedSet<String> keys() {
+        return keys;
+    }
+
+    /** Whether it is a call that rounds, or a cast to exact numbers. */
+    static boolean rounds(Operand operand) {
+        return operand.cast().flatMap(cast -> scaleOf(cast.type())).isPresent()
+                || operand.call()
+                        .filter(call -> Formula.ROUNDINGS.containsKey(call.function()))
+                        .isPresent();
+    }
+
+    private static Optional<Integer> scaleOf(Fragment type) {
+        if (INTEGER.matcher(type.at(0).name()).matches() && type.size() == 1) {
+            return Optional.of(0);
+        }
+        if (!DECIMAL.matcher(type.at(0).name()).matches()) {
+            return Optional.empty();
+        }
+        return switch (type.size()) {
+            case 1 -> Optional.of(3);
+            case 4 -> Optional.of(0);
+            case 6 ->
+                Optional.of(type.at(4).text())
+                        .filter(text -> text.matches("\\d\\d?"))
+                        .map(Integer::valueOf);
+            default -> Optional.empty();
+        };
+    }
+
+    String text(Fragment sql) {
+        return sql.text(edits(sql, 0, sql.size(), 0));
+    }
+
+    /** @param rounded the tokens before this one stand in something that rounds */
+    private List<Fragment.Edit> edits(Fragment sql, int from, int to, int rounded) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        int roundedUntil = rounded;
+        for (int index = from; index < to; index++) {
+            Optional<Fragment.Edit> edit = index < roundedUntil ? comparison(sql, index) : Optional.empty();
+            for (Operand operand : Operand.startingAt(sql, index)) {
+                int first = index;
+                int end = first + operand.sql().size();
+                if (edit.isEmpty() && end <= to && rounds(operand)) {
+                    edit = rewritten(operand).map(call -> new Fragment.Edit(first, end - 1, " " + call));
+                    roundedUntil = Math.max(roundedUntil, end);
+                }
+            }
+            if (edit.isPresent()) {
+                edits.add(edit.get());
+                index = edit.get().last();
+            } else if (sql.callAt(index).equals("typeof")) {
+                // No plan would show what types its formulas have.
+                index = sql.closing(index + 1);
+            }
+        }
+        return edits;
+    }
+
+    /** The one that starts at this token of a condition, if it has a quotient. */
+    private Optional<Fragment.Edit> comparison(Fragment sql, int first) {
+        if (Stream.of("when", "and", "or", "not", "(").noneMatch(sql.at(first - 1)::is)) {
+            return Optional.empty();
+        }
+        int sign = endOfSide(sql, first);
+        int right = sign;
+        while (isComparing(sql.at(right))) {
+            right++;
+        }
+        int end = endOfSide(sql, right);
+        if (first == sign || sign == right || right == end) {
+            return Optional.empty();
+        }
+        String operator = sql.slice(sign, right).text();
+        String key = keyOf(sql.slice(first, end));
+        return Formula.step("compare", List.of(Formula.of(sql.slice(first, sign)), Formula.of(sql.slice(right, end))))
+                .filter(_ -> chooses(key))
+                .map(sides -> new Fragment.Edit(
+                        first, end - 1, " " + call(ExactFunctions.DOUBLE, sides, key) + " " + operator + " 0"));
+    }
+
+    private static int endOfSide(Fragment sql, int first) {
+        int end = first;
+        while (end < sql.size()
+                && sql.at(end).nesting() >= 0
+                && !isComparing(sql.at(end))
+                && Stream.of("then", ",").noneMatch(sql.at(end)::is)
+                && !Formula.endsArithmetic(sql, end)) {
+            end = Operand.endOfPart(sql, end) + 1;
+        }
+        return end;
+    }
+
+    private static boolean isComparing(Token token) {
+        return token.kind() == Token.Kind.SYMBOL && "<>=!".contains(token.text());
+    }
+
+    private boolean chooses(String key) {
+        keys.add(key);
+        return isChosen.test(key);
+    }
+
+    private Optional<String> rewritten(Operand operand) {
+        Optional<Operand.Cast> cast = operand.cast();
+        Optional<Formula> formula = cast.isPresent()
+                ? Optional.of(Formula.of(cast.get().value())).filter(value -> !(value instanceof Formula.Given))
+                : Formula.ofOperand(operand);
+        if (formula.isEmpty()) {
+            return Optional.empty();
+        }
+        String key = keyOf(operand.sql());
+        if (!chooses(key)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                cast.isPresent()
+                        ? cast(cast.get(), formula.get(), key)
+                        : call(ExactFunctions.DOUBLE, formula.get(), key));
+    }
+
+    private static String keyOf(Fragment sql) {
+        return IntStream.range(0, sql.size())
+                .filter(i -> sql.at(i).nesting() == 0 && !sql.at(i).is("."))
+                .filter(i -> !sql.at(i + 1).is(".") || !sql.callAt(i + 2).isEmpty())
+                .mapToObj(sql::at)
+                .map(token -> token.kind() == Token.Kind.SYMBOL ? token.text() : token.name())
+                .collect(Collectors.joining(" "));
+    }
+
+    /** As the DOUBLE that it replaces, a tie goes to the even integer, and away from zero in a DECIMAL. */
+    private String cast(Operand.Cast cast, Formula value, String key) {
+        int scale = scaleOf(cast.type()).orElseThrow();
+        boolean isDecimal = DECIMAL.matcher(cast.type().at(0).name()).matches();
+        String keyword = cast.isTried() ? "TRY_CAST" : "CAST";
+        String units = call(
+                cast.isTried() ? ExactFunctions.TRIED_UNITS : ExactFunctions.UNITS,
+                new Formula.Step(isDecimal ? "round_units" : "round_even_units", List.of(value, Formula.number(scale))),
+                key);
+        if (scale > 0) {
+            units = "%s(%s AS DECIMAL(38, 0)) * .%s1".formatted(keyword, units, "0".repeat(scale - 1));
+        }
+        return keyword + "(" + units + " AS " + cast.type().text() + ")";
+    }
+
+    private String call(ExactFunctions function, Formula formula, String key) {
+        List<String> words = new ArrayList<>();
+        List<String> operands = new ArrayList<>();
+        collect(formula, key, words, operands);
+        return Sql.identifier(function.function) + "("
+                + Sql.literal(String.join(" ", words) + (isMarked ? MARK + key : "")) + ", "
+                + String.join(", ", operands) + ")";
+    }
+
+    private void collect(Formula formula, String key, List<String> words, List<String> operands) {
+        switch (formula) {
+            case Formula.Step step -> {
+                step.operands().forEach(operand -> collect(operand, key, words, operands));
+                words.add(step.word());
+            }
+            case Formula.Given given -> {
+                words.add(Program.OPERAND);
+                Fragment sql = given.sql();
+                operands.add(sql.text(edits(sql, 0, sql.size(), sql.size())));
+            }
+            case Formula.Choice choice -> {
+                words.add(Program.OPERAND);
+                operands.add(choice(choice, key));
+            }
+        }
+    }
+
+    private String choice(Formula.Choice choice, String key) {
+        Fragment sql = choice.sql();
+        List<Fragment.Edit> edits = new ArrayList<>();
+        int next = 0;
+        for (int i = 0; i < choice.branches().size(); i++) {
+            Fragment branch = choice.branches().get(i);
+            int first = sql.tokens().indexOf(branch.at(0));
+            edits.addAll(edits(sql, next, first, first));
+            next = first + branch.size();
+            edits.add(new Fragment.Edit(
+                    first,
+                    next - 1,
+                    " " + call(ExactFunctions.FRACTION, choice.values().get(i), key)));
+        }
+        return sql.text(edits);
+    }
+}

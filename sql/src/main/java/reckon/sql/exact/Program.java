@@ -1,0 +1,83 @@
+package reckon.sql.exact;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A formula as words in postfix order, where each {@code ?} is the next operand: {@code ? ? / ? round}. A rounding takes a
+ * value and its digits. One that ends in {@code _units} gives a whole number of units, as a cast needs.
+ */
+public final class Program {
+    public static final String OPERAND = "?";
+
+    /** The values of many rows. Null is SQL's NULL. */
+    public interface Values {
+        @Nullable
+        Amount at(int row);
+    }
+
+    private Program() {}
+
+    public static Values of(String words, List<Values> operands) {
+        Iterator<Values> next = operands.iterator();
+        Deque<Values> stack = new ArrayDeque<>();
+        for (String word : words.split(" ", -1)) {
+            stack.push(
+                    switch (word) {
+                        case OPERAND -> next.next();
+                        case "negate" -> unary(stack.pop(), Amount::negated);
+                        case "abs" -> unary(stack.pop(), a -> a.signum() < 0 ? a.negated() : a);
+                        default -> {
+                            Values right = stack.pop();
+                            yield binary(word, stack.pop(), right);
+                        }
+                    });
+        }
+        return stack.pop();
+    }
+
+    private static Values unary(Values operand, UnaryOperator<Amount> step) {
+        return row -> operand.at(row) instanceof Amount a ? step.apply(a) : null;
+    }
+
+    private static Values binary(String word, Values left, Values right) {
+        return switch (word) {
+            case "+" -> strict(left, right, Amount::plus);
+            case "-" -> strict(left, right, (a, b) -> a.plus(b.negated()));
+            case "*" -> strict(left, right, Amount::times);
+            case "/" -> strict(left, right, Amount::over);
+            case "%" -> strict(left, right, Amount::remainder);
+            case "compare" -> strict(left, right, (a, b) -> Amount.decimal(a.compare(b), 0));
+            case "//" ->
+                row -> left.at(row) instanceof Amount a && right.at(row) instanceof Amount b && b.signum() != 0
+                        ? a.over(b)
+                        : null;
+            case "nullif" ->
+                row -> left.at(row) instanceof Amount a && !(right.at(row) instanceof Amount b && a.compare(b) == 0)
+                        ? a
+                        : null;
+            case "least" -> row -> extreme(left.at(row), right.at(row), -1);
+            case "greatest" -> row -> extreme(left.at(row), right.at(row), 1);
+            default -> {
+                Rounding rounding = Rounding.valueOf(word.replace("_units", "").toUpperCase(Locale.ROOT));
+                yield word.endsWith("_units")
+                        ? strict(left, right, (a, digits) -> a.units(rounding, (int) digits.toDouble()))
+                        : strict(left, right, (a, digits) -> a.rounded(rounding, (int) digits.toDouble()));
+            }
+        };
+    }
+
+    private static Values strict(Values left, Values right, BinaryOperator<Amount> step) {
+        return row -> left.at(row) instanceof Amount a && right.at(row) instanceof Amount b ? step.apply(a, b) : null;
+    }
+
+    private static @Nullable Amount extreme(@Nullable Amount a, @Nullable Amount b, int side) {
+        return a == null || (b != null && b.compare(a) * side > 0) ? b : a;
+    }
+}
