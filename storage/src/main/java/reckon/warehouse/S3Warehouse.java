@@ -368,7 +368,8 @@ final class S3Warehouse implements Warehouse {
         Records probes = records().within(PROBES_FOLDER);
         String name = Integer.toString(ThreadLocalRandom.current().nextInt(PROBES));
         // The answer that it exists shows the permission too, and that the store looks at the condition.
-        if (probes.create(name, new byte[1]) && probes.create(name, new byte[1])) {
+        boolean wasFree = probes.create(name, new byte[1]);
+        if (wasFree && probes.create(name, new byte[1])) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
                     "The store of " + layout.warehouse()

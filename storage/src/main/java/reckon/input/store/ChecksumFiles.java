@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -52,7 +51,7 @@ final class ChecksumFiles {
     }
 
     /** Gives the files their checksums, which are compared once it is known which files the run reads. */
-    void addTo(SortedMap<String, Store.Entry> found) {
+    void addTo(Map<String, Store.Entry> found) {
         List<String> wanted = Lists.filter(
                 List.copyOf(paths),
                 path -> subjectOf(path)
