@@ -142,6 +142,11 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         return histories;
     }
 
+    @Override
+    public boolean guessesIntegers() {
+        return tables.keySet().stream().map(catalog::pin).anyMatch(Source::guessesIntegers);
+    }
+
     private String rootOf(Source source) {
         return source.spec().published() ? warehouse : root;
     }

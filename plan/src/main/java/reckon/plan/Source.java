@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param dialect how the files are read, as settled at admission; only the storage module looks inside, but for {@code Claims.couldMatch}
  */
 public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, SortedMap<String, String> dialect) {
+    /** The key of {@link #dialect} that is there if {@link #guessesIntegers}. */
+    public static final String GUESSED_INTEGERS = "guessed integers";
+
     /**
      * @param bytes the column's stored size over all files; an estimate for CSV
      * @param boundAs its type for the binder, if no file gives one to it or to a part of it. That part is a bare NULL.
@@ -54,6 +57,11 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
                 .mapToObj(id ->
                         new Column(id, fields.get(id).name(), fields.get(id).type()))
                 .toList();
+    }
+
+    /** Whether a column is an integer only because tonight's values are, and so may hold codes such as 012. */
+    public boolean guessesIntegers() {
+        return dialect.containsKey(GUESSED_INTEGERS);
     }
 
     public long storedBytes(String fieldName) {

@@ -126,6 +126,7 @@ class FileCasesTest {
                         "csv-beyond-the-sample",
                         "csv-copied-file",
                         "csv-totals-dropped",
+                        "guessed-integer-beside-codes",
                         "rejected-rows",
                         "spark-legacy-calendar");
     }

@@ -249,6 +249,7 @@ public final class FolderPruning {
     }
 
     static boolean haveEqualColumns(Source one, Source other) {
-        return FolderBindings.columnsOf(one).equals(FolderBindings.columnsOf(other));
+        return FolderBindings.columnsOf(one).equals(FolderBindings.columnsOf(other))
+                && one.guessesIntegers() == other.guessesIntegers();
     }
 }

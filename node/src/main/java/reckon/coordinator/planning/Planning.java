@@ -84,6 +84,9 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             Delivery delivery = new Delivery(input, request.expect());
             StandingClaims claims = new StandingClaims(published);
             catalog.show(claims);
+            if (published.concernsAnEarlierRun()) {
+                catalog.trustGuesses();
+            }
             BindSettings settings = new BindSettings(
                     request.variables(),
                     now,
@@ -107,9 +110,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             });
             try {
                 catalog.check(read);
-                if (!published.concernsAnEarlierRun()) {
-                    catalog.requireDeclared(pipeline, read, request.sql());
-                }
+                catalog.requireDeclared(pipeline, read, request.sql());
                 Pipeline checked = delivery.withComparedCopies(pipeline);
                 try (SampledStatistics statistics =
                         laps.time("samples", () -> SampledStatistics.of(read, samples::of))) {

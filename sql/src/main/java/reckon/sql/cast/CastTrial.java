@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class CastTrial {
     private static final List<String> COMPLAINTS =
-            List.of(ComparedTexts.COMPLAINT, WholeText.COMPLAINT, CastWriter.COMPLAINT);
+            List.of(ComparedTexts.COMPLAINT, ComparedTexts.BESIDE_A_GUESS, WholeText.COMPLAINT, CastWriter.COMPLAINT);
 
     private final Map<String, Rel> steps = new HashMap<>();
 

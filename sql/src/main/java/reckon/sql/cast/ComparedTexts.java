@@ -1,5 +1,7 @@
 package reckon.sql.cast;
 
+import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +28,21 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A text that is compared with a number or a date gets that type, so that 2.60 would equal 3, and noon its day. So
  * does the default of {@code lag}. Such a cast must drop nothing. Only one that is written out may.
+ *
+ * <p>Beside a guessed integer it must not drop a leading zero either: tonight's customer 12 would join both 12 and 012.
  */
 public final class ComparedTexts {
     private static final String MARK = "must not round";
+    private static final String MARK_OF_CODES = "must not lose zeros";
     private static final String PARAMETER = "compared text";
     static final String COMPLAINT = ", which cannot hold all of it; cast it to the type that is meant) ";
+
+    /** For Java and for DuckDB. */
+    private static final String LEADING_ZERO = "^\\s*[-+]?0\\d";
+
+    static final String BESIDE_A_GUESS =
+            "without its leading zero, and an undeclared column of integers may hold such codes."
+                    + " Declare that column as VARCHAR, or cast the text";
 
     private static final Pattern SEARCHES = Pattern.compile(
             "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");
@@ -40,9 +52,14 @@ public final class ComparedTexts {
     private final Session session;
     private final Context context;
     private final ExplicitCasts explicit;
+    private final BooleanSupplier guessesIntegers;
 
-    /** @param session binds the user's SQL */
-    public ComparedTexts(Session session, Context context) {
+    /**
+     * @param session binds the user's SQL
+     * @param guessesIntegers whether one of the sources so far does
+     */
+    public ComparedTexts(Session session, Context context, BooleanSupplier guessesIntegers) {
+        this.guessesIntegers = guessesIntegers;
         this.session = session;
         this.context = context;
         this.explicit = new ExplicitCasts(session);
@@ -66,6 +83,9 @@ public final class ComparedTexts {
     public void guard(JsonNode plan, String query) {
         JsonNode tree = session.syntaxTree(query, 0);
         mark(plan, tree);
+        if (guessesIntegers.getAsBoolean()) {
+            Nodes.all(plan).forEach(ComparedTexts::refuseBareCode);
+        }
         FoldedComparisons.in(session, tree, explicit.macros()).forEach(this::checkConstant);
     }
 
@@ -80,7 +100,7 @@ public final class ComparedTexts {
             unguarded(query).forEach(cast -> {
                 Expr text = new Expr.Template(
                         List.of(Sql.identifier(PARAMETER)), List.of(), Types.of(Nodes.child(cast, 0)));
-                String guard = SqlWriter.expression(guarded(text, Types.of(cast)), 0);
+                String guard = SqlWriter.expression(guarded(text, cast), 0);
                 guards.put(Nodes.position(cast), Types.of(cast).isExact() ? "\"all digits\"(" + guard + ")" : guard);
             });
             // A macro may use its argument as a text too.
@@ -114,7 +134,22 @@ public final class ComparedTexts {
                         && !CutConstants.isOfBareString(side))
                 .toList();
         if (!casts.isEmpty()) {
-            casts.stream().filter(explicit.in(tree).negate()).forEach(cast -> ((ObjectNode) cast).put(MARK, true));
+            casts.stream().filter(explicit.in(tree).negate()).forEach(cast -> ((ObjectNode) cast)
+                    .put(MARK, true)
+                    .put(MARK_OF_CODES, mayBeGuessed(cast) && guessesIntegers.getAsBoolean()));
+        }
+    }
+
+    /** A guess has one of these types, and a number such as the one in {@code month = 1} has not. */
+    private static boolean mayBeGuessed(JsonNode cast) {
+        return Nodes.text(Types.declared(cast), "id").matches("BIGINT|HUGEINT");
+    }
+
+    private static void refuseBareCode(JsonNode node) {
+        if (CutConstants.isOfBareString(node)
+                && mayBeGuessed(node)
+                && Pattern.compile(LEADING_ZERO).matcher(CutConstants.textOf(node)).find()) {
+            throw new Refusal(Sql.literal(CutConstants.textOf(node)) + " is read as a " + Types.of(node) + " " + BESIDE_A_GUESS);
         }
     }
 
@@ -182,14 +217,25 @@ public final class ComparedTexts {
         }
     }
 
-    /** The value, or if the type cannot hold all of it, a text on which its cast fails. */
-    public static Expr guarded(Expr value, Type type) {
+    /** The operand of a marked cast, or if the type cannot hold all of it, a text on which that cast fails. */
+    public static Expr guarded(Expr value, JsonNode cast) {
+        Type type = Types.of(cast);
         boolean isJson = !value.type().equals(Type.VARCHAR);
         Expr text = isJson ? Expr.call("json_extract_string", Type.VARCHAR, value, literal("$")) : value;
-        Expr complaint = Expr.call("||", Type.VARCHAR, literal("(compared as " + type + COMPLAINT), text);
+        List<Expr> faults = new ArrayList<>();
+        List<String> complaints = new ArrayList<>();
+        faults.add(type.kind() == Type.Kind.DATE ? matches(text, CutConstants.TIME_OF_DAY) : rounds(text, type));
+        complaints.add("(compared as " + type + COMPLAINT);
+        if (cast.path(MARK_OF_CODES).asBoolean(false)) {
+            faults.add(matches(text, LEADING_ZERO));
+            complaints.add("(compared as " + type + " " + BESIDE_A_GUESS + ") ");
+        }
         return new Expr.Case(
-                List.of(type.kind() == Type.Kind.DATE ? matches(text, CutConstants.TIME_OF_DAY) : rounds(text, type)),
-                List.of(isJson ? Expr.call("to_json", value.type(), complaint) : complaint),
+                faults,
+                Lists.map(complaints, words -> {
+                    Expr complaint = Expr.call("||", Type.VARCHAR, literal(words), text);
+                    return isJson ? Expr.call("to_json", value.type(), complaint) : complaint;
+                }),
                 value);
     }
 

@@ -131,7 +131,7 @@ public final class CutConstants {
     }
 
     /** Of the first operand, if that is a constant. */
-    private static String textOf(JsonNode node) {
+    static String textOf(JsonNode node) {
         return Nodes.text(Nodes.child(node, 0).path("value"), "value").strip();
     }
 

@@ -115,7 +115,7 @@ public record ExprReader(
         Expr input = operand(node, 0);
         Type to = Types.of(node);
         if (ComparedTexts.isMarked(node)) {
-            input = ComparedTexts.guarded(input, to);
+            input = ComparedTexts.guarded(input, node);
         }
         return input.type().equals(to)
                 ? input

@@ -58,6 +58,11 @@ public record ReferenceRun(
         /** SQL for a table with the source's rows, from files under the input, the warehouse or the output. */
         String tableOf(SourceSpec spec);
 
+        /** Whether one of the sources that it has given does. */
+        default boolean guessesIntegers() {
+            return false;
+        }
+
         Histories histories();
     }
 
@@ -126,7 +131,8 @@ public record ReferenceRun(
             ReferenceStatements statements = new ReferenceStatements(
                     session,
                     empty,
-                    spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links));
+                    spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links),
+ () -> reader != null && reader.guessesIntegers());
             try {
                 for (Definition definition : definitions) {
                     line = definition.line();

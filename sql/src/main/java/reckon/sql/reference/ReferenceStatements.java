@@ -1,5 +1,6 @@
 package reckon.sql.reference;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,12 +58,12 @@ final class ReferenceStatements {
      * @param empty has the empty tables, and {@link StrictCasts}
      * @param reads gives the SQL that reads a source
      */
-    ReferenceStatements(Session session, Session empty, Function<SourceSpec, String> reads) {
+    ReferenceStatements(Session session, Session empty, Function<SourceSpec, String> reads, BooleanSupplier guessesIntegers) {
         this.session = session;
         this.empty = empty;
         this.reads = reads;
         this.casts = new HiddenCasts(empty);
-        this.compared = new ComparedTexts(empty, Context.forConstants(session));
+        this.compared = new ComparedTexts(empty, Context.forConstants(session), guessesIntegers);
 
         this.mends = new Mends(
                 empty,

@@ -62,6 +62,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, LentTypes> lent = new HashMap<>();
     private final Map<SourceSpec, List<Source.Field>> firstFields = new ConcurrentHashMap<>();
     private boolean lends = true;
+    private volatile boolean trustsGuesses;
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final Map<SourceSpec, UndeclaredColumns> undeclared = new HashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
@@ -210,6 +211,11 @@ public final class Catalog implements AutoCloseable {
         tables = Optional.of(reader);
     }
 
+    /** For a request that repeats or rebuilds a run, which a release with fewer doubts may have admitted. */
+    public void trustGuesses() {
+        trustsGuesses = true;
+    }
+
     /** Tells which files the key's run has pinned, if it has one. */
     public synchronized void recall(Supplier<Collection<String>> paths) {
         earlierInput = paths;
@@ -257,9 +263,9 @@ public final class Catalog implements AutoCloseable {
                     .map(first -> {
                         ReadOptions options = new ReadOptions(spec, database);
                         List<AgreedFile> files = AgreedFile.of(List.of(first), List.of());
-                        List<Source.Field> fields = SharedFields.of(
-                                spec.format(), files, List.of(first), HivePartitions.fieldsOf(files, options), options);
-                        return new Source(spec, fields, List.of(), new TreeMap<>());
+                        List<Source.Field> keys = HivePartitions.fieldsOf(files, options);
+                        List<Source.Field> fields = SharedFields.of(spec.format(), files, List.of(first), keys, options);
+                        return new Source(spec, fields, List.of(), dialectOfGuesses(files, fields, keys, options));
                     });
         } catch (ReckonException pinningWillTell) {
             return Optional.empty();
@@ -441,7 +447,7 @@ public final class Catalog implements AutoCloseable {
                 .filter(source -> undeclared.containsKey(source.spec()))
                 .flatMap(source -> undeclared.get(source.spec()).refusals(source, pipeline.bills(), sql))
                 .toList();
-        if (!refusals.isEmpty() && !runExists()) {
+        if (!refusals.isEmpty() && !trustsGuesses && !runExists()) {
             throw new ReckonException(USAGE, String.join("\n", refusals));
         }
     }
@@ -533,9 +539,9 @@ public final class Catalog implements AutoCloseable {
 
         List<Source.Field> fields = SharedFields.of(
                 spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
-        SortedMap<String, String> dialect = new TreeMap<>();
+        SortedMap<String, String> dialect = dialectOfGuesses(files, fields, partitions, options);
         if (spec.format() == SourceSpec.Format.CSV) {
-            CsvAdmission admission = new CsvAdmission(files, fields, options);
+            CsvAdmission admission = new CsvAdmission(files, fields, options, trustsGuesses);
             csv.put(spec, admission);
             CsvHints.keep(admission, dialect);
             files = admission.files();
@@ -548,6 +554,12 @@ public final class Catalog implements AutoCloseable {
                         HivePartitions.guessesOf(keyed, others, partitions, options)));
         dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
         return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
+    }
+
+    private SortedMap<String, String> dialectOfGuesses(
+            List<AgreedFile> files, List<Source.Field> fields, List<Source.Field> keys, ReadOptions options) {
+        boolean guesses = !trustsGuesses && UndeclaredColumns.guessIntegers(files, fields, keys, options);
+        return new TreeMap<>(guesses ? Map.of(Source.GUESSED_INTEGERS, "") : Map.of());
     }
 
     /** The keys' values in folders that add no row: those of empty files, and those that are ruled out. */

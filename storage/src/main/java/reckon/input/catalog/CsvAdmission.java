@@ -33,11 +33,16 @@ final class CsvAdmission {
 
     private final List<AgreedFile> surveyed;
     private final List<Source.Field> fields;
+    private final boolean trusted;
     private final Map<String, List<Layout.Field>> votes;
     private final Map<String, Guess> guesses = new LinkedHashMap<>();
 
-    /** @param surveyed as the sites described them */
-    CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields, ReadOptions options) {
+    /**
+     * @param surveyed as the sites described them
+     * @param trusted whether a scan takes every value that fits
+     */
+    CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields, ReadOptions options, boolean trusted) {
+        this.trusted = trusted;
         this.surveyed = surveyed;
         this.fields = fields;
         long bare = surveyed.stream()
@@ -102,13 +107,16 @@ final class CsvAdmission {
     }
 
     private Layout settled(Layout layout) {
+        Set<String> unsampled = guesses.keySet().stream()
+                .filter(name -> guesses.get(name).content() == Content.NOTHING)
+                .map(Layout::keyOf)
+                .collect(Collectors.toSet());
         return CsvSource.settle(
                 layout,
                 fields,
-                guesses.keySet().stream()
-                        .filter(name -> guesses.get(name).content() == Content.NOTHING)
-                        .map(Layout::keyOf)
-                        .collect(Collectors.toSet()));
+                column -> trusted
+                        ? column.trusted()
+                        : unsampled.contains(Layout.keyOf(column.name())) ? column.asUnsampled() : column);
     }
 
     private List<AgreedFile> withLayouts(UnaryOperator<Layout> change) {

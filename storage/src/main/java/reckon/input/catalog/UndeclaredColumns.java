@@ -1,7 +1,10 @@
 package reckon.input.catalog;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import reckon.input.site.Layout;
+import reckon.input.csv.CsvColumn;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +79,23 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
                                 read.spec().format() == SourceSpec.Format.CSV ? "read_csv" : "read_parquet",
                                 Sql.commas(read.spec().globs(), Sql::literal),
                                 advice.line()));
+    }
+
+    /** @param fields all that the source has */
+    static boolean guessIntegers(
+            List<AgreedFile> files, List<Source.Field> fields, List<Source.Field> keys, ReadOptions options) {
+        Stream<String> columns = AgreedFile.examples(files).stream()
+                .flatMap(file -> Stream.ofNullable(file.layout().csv()))
+                .flatMap(dialect -> dialect.columns().stream())
+                .filter(column -> !column.declared())
+                .map(CsvColumn::name);
+        Set<String> guessed = Stream.concat(
+                        columns, keys.stream().map(Source.Field::name).filter(key -> !new KeyTypes(options).isDeclared(key)))
+                .map(Layout::keyOf)
+                .collect(toSet());
+        return fields.stream()
+                .anyMatch(field -> List.of(Type.BIGINT, Type.HUGEINT).contains(field.type())
+                        && guessed.contains(Layout.keyOf(field.name())));
     }
 
     static String sentence(String column, Guess guess) {

@@ -1,5 +1,6 @@
 package reckon.input.csv;
 
+import reckon.input.text.PointDoubt;
 import org.jspecify.annotations.Nullable;
 import reckon.input.text.Spelling;
 import reckon.plan.Type;
@@ -27,7 +28,14 @@ public record CsvColumn(
         return new CsvColumn(name, otherType, declared, neverNull, otherSpelling, unsampled);
     }
 
-    CsvColumn asUnsampled() {
+    /** It takes {@code 1.250} wherever the file shows that points mark decimals. */
+    public CsvColumn trusted() {
+        return spelling.doubt() == PointDoubt.IF_IT_WOULD_FIT
+                ? with(type, spelling.with(spelling.order(), PointDoubt.NONE))
+                : this;
+    }
+
+    public CsvColumn asUnsampled() {
         return new CsvColumn(name, type, declared, neverNull, spelling, true);
     }
 }

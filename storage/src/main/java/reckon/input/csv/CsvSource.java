@@ -2,6 +2,7 @@ package reckon.input.csv;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.util.function.UnaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -200,15 +201,15 @@ public final class CsvSource {
     /**
      * The layout as a scan needs it: with the source's types, and without what only admission needs.
      *
-     * @param unsampled the keys of the columns in which the sample had no value
+     * @param doubts says of each column what its scan is to watch for
      */
-    public static Layout settle(Layout layout, List<Source.Field> fields, Set<String> unsampled) {
+    public static Layout settle(Layout layout, List<Source.Field> fields, UnaryOperator<CsvColumn> doubts) {
         Map<String, Type> types = new HashMap<>();
         fields.forEach(field -> types.put(Layout.keyOf(field.name()), field.type()));
         CsvDialect dialect = Objects.requireNonNull(layout.csv());
         List<CsvColumn> columns = dialect.columns().stream()
                 .map(column -> column.with(types.get(Layout.keyOf(column.name())), column.spelling()))
-                .map(column -> unsampled.contains(Layout.keyOf(column.name())) ? column.asUnsampled() : column)
+                .map(doubts)
                 .toList();
         return new Layout(
                 columns.stream()

@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT coalesce(centre, '0040') FROM 'orders.csv';
