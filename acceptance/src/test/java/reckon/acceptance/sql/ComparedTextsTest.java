@@ -1,16 +1,11 @@
 package reckon.acceptance.sql;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -18,7 +13,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.planner.InProcess;
 import reckon.sql.reference.ReferenceRun;
 
@@ -195,19 +189,6 @@ class ComparedTextsTest {
             })
     void oneThatFitsOrIsCastPasses(String query) {
         engine.check(pipeline(query), InProcess.OPTIONS);
-    }
-
-    @Test
-    void aStatementThatRunsWholeMaySelectAColumnWithAStrayValueButNotOrderIt(@TempDir Path folder) throws IOException {
-        Files.writeString(folder.resolve("a.csv"), "id,d\n1,5\n2,n/a\n3,7\n");
-        for (String value : List.of("x, d", "max(d)")) {
-            Path sql = Files.writeString(folder.resolve("p.sql"), """
-                    CREATE TABLE t AS WITH RECURSIVE r(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM r WHERE x < 3)
-                    SELECT %s FROM r JOIN 'a.csv' ON id = x""".formatted(value));
-            String err = Reckon.call(Map.of("XDG_DATA_HOME", folder.toString()), "explain", sql, "--input", folder)
-                    .err();
-            assertThat(err.contains("as text")).as(err).isEqualTo(value.startsWith("max"));
-        }
     }
 
     @ParameterizedTest

@@ -94,7 +94,8 @@ final class StatementBinder {
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
         this.casts = new HiddenCasts(session);
-        this.compared = new ComparedTexts(session, context, () -> tables.sources().stream().anyMatch(Source::guessesIntegers));
+        this.compared = new ComparedTexts(
+                session, context, () -> tables.sources().stream().anyMatch(Source::guessesIntegers));
         this.mentionsError = Definition.mentionedIn(definitions).contains("error");
         OpaqueStatement opaque = new OpaqueStatement(context, tables, names, compared, session, plain, settings);
         this.accepted = new StatementSteps(context, tables, names, compared, session, opaque, rebinding);

@@ -1,12 +1,12 @@
 package reckon.sql.cast;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
@@ -134,9 +134,11 @@ public final class ComparedTexts {
                         && !CutConstants.isOfBareString(side))
                 .toList();
         if (!casts.isEmpty()) {
-            casts.stream().filter(explicit.in(tree).negate()).forEach(cast -> ((ObjectNode) cast)
-                    .put(MARK, true)
-                    .put(MARK_OF_CODES, mayBeGuessed(cast) && guessesIntegers.getAsBoolean()));
+            casts.stream()
+                    .filter(explicit.in(tree).negate())
+                    .forEach(cast -> ((ObjectNode) cast)
+                            .put(MARK, true)
+                            .put(MARK_OF_CODES, mayBeGuessed(cast) && guessesIntegers.getAsBoolean()));
         }
     }
 
@@ -148,8 +150,11 @@ public final class ComparedTexts {
     private static void refuseBareCode(JsonNode node) {
         if (CutConstants.isOfBareString(node)
                 && mayBeGuessed(node)
-                && Pattern.compile(LEADING_ZERO).matcher(CutConstants.textOf(node)).find()) {
-            throw new Refusal(Sql.literal(CutConstants.textOf(node)) + " is read as a " + Types.of(node) + " " + BESIDE_A_GUESS);
+                && Pattern.compile(LEADING_ZERO)
+                        .matcher(CutConstants.textOf(node))
+                        .find()) {
+            throw new Refusal(
+                    Sql.literal(CutConstants.textOf(node)) + " is read as a " + Types.of(node) + " " + BESIDE_A_GUESS);
         }
     }
 

@@ -132,7 +132,7 @@ public record ReferenceRun(
                     session,
                     empty,
                     spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links),
- () -> reader != null && reader.guessesIntegers());
+                    () -> reader != null && reader.guessesIntegers());
             try {
                 for (Definition definition : definitions) {
                     line = definition.line();

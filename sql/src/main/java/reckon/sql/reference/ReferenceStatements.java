@@ -1,11 +1,11 @@
 package reckon.sql.reference;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -58,7 +58,8 @@ final class ReferenceStatements {
      * @param empty has the empty tables, and {@link StrictCasts}
      * @param reads gives the SQL that reads a source
      */
-    ReferenceStatements(Session session, Session empty, Function<SourceSpec, String> reads, BooleanSupplier guessesIntegers) {
+    ReferenceStatements(
+            Session session, Session empty, Function<SourceSpec, String> reads, BooleanSupplier guessesIntegers) {
         this.session = session;
         this.empty = empty;
         this.reads = reads;

@@ -264,7 +264,8 @@ public final class Catalog implements AutoCloseable {
                         ReadOptions options = new ReadOptions(spec, database);
                         List<AgreedFile> files = AgreedFile.of(List.of(first), List.of());
                         List<Source.Field> keys = HivePartitions.fieldsOf(files, options);
-                        List<Source.Field> fields = SharedFields.of(spec.format(), files, List.of(first), keys, options);
+                        List<Source.Field> fields =
+                                SharedFields.of(spec.format(), files, List.of(first), keys, options);
                         return new Source(spec, fields, List.of(), dialectOfGuesses(files, fields, keys, options));
                     });
         } catch (ReckonException pinningWillTell) {

@@ -3,8 +3,6 @@ package reckon.input.catalog;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import reckon.input.site.Layout;
-import reckon.input.csv.CsvColumn;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import reckon.input.csv.CsvColumn;
 import reckon.input.csv.CsvOptions;
+import reckon.input.site.Layout;
 import reckon.input.text.Content;
 import reckon.input.text.Declaration;
 import reckon.input.text.Guess;
@@ -90,7 +90,8 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
                 .filter(column -> !column.declared())
                 .map(CsvColumn::name);
         Set<String> guessed = Stream.concat(
-                        columns, keys.stream().map(Source.Field::name).filter(key -> !new KeyTypes(options).isDeclared(key)))
+                        columns,
+                        keys.stream().map(Source.Field::name).filter(key -> !new KeyTypes(options).isDeclared(key)))
                 .map(Layout::keyOf)
                 .collect(toSet());
         return fields.stream()

@@ -1,7 +1,7 @@
 package reckon.input.csv;
 
-import reckon.input.text.PointDoubt;
 import org.jspecify.annotations.Nullable;
+import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;
 import reckon.plan.Type;
 

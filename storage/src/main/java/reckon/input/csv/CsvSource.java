@@ -2,7 +2,6 @@ package reckon.input.csv;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.util.function.UnaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.input.catalog.ReadOptions;
