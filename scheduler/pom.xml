@@ -14,5 +14,10 @@
       <artifactId>reckon-plan</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
+      <artifactId>reckon-ledger</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

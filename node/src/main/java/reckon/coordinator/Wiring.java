@@ -58,7 +58,6 @@ record Wiring(
                 publisher,
                 host -> new Decisions(
                         publisher,
-                        term,
                         scratch,
                         request -> new InputVersions(warehouse.records(), planning.inputOf(request, host))));
         publisher.start();

@@ -3,19 +3,9 @@ package reckon.schedule;
 import java.util.List;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
-import reckon.protocol.Message;
-import reckon.protocol.WorkerInfo;
 
 /** What a {@link Scheduler} asks of its host. None of these may block, or call the scheduler before returning. */
-public interface Effects {
-    /** On the control lane, best effort. */
-    void send(String address, Message message);
-
-    /** Makes a run's encoded plan safe to pass through workers. One that no worker decodes needs nothing. */
-    default byte[] seal(String run, byte[] work) {
-        return work;
-    }
-
+public interface Effects extends Surroundings {
     /** To be answered with {@link Scheduler#decided} for as long as this leader leads. */
     void propose(String runId, int execution, int round, List<RoundItem> items);
 
@@ -41,12 +31,8 @@ public interface Effects {
     /** An agreed choice was lost. Record a new execution, then {@link Scheduler#start} that. It inherits what has not read the choice, so keep the staged files. */
     void restart(String runId, int execution, String cause);
 
-    /** Most workers reach another coordinator, but not this leader. It carries on until it is deposed. */
-    void handOver(String reason);
-
-    /** A worker is gone or silent, and had not said that it would leave. */
-    default void lost(WorkerInfo worker) {}
-
-    /** For the log: a worker came or went, or an attempt failed or was copied. */
-    default void note(String text) {}
+    /** Whether the ledger has the run running. Its work is then kept for it, however late it is started. */
+    default boolean isRunning(String runId) {
+        return false;
+    }
 }

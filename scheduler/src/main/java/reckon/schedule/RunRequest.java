@@ -9,7 +9,7 @@ import reckon.plan.StagePlan;
  * A run to start, or to take over from an earlier leader.
  *
  * @param agreed the items that the ledger has accepted for this execution
- * @param hasDeadline the host will end it at some time, so it needs no {@link Standstill#LIMIT}
+ * @param hasDeadline the director will end it at some time, so it needs no {@link Standstill#LIMIT}
  */
 public record RunRequest(
         StagePlan plan, RunSettings settings, List<RoundItem> agreed, boolean hasDeadline, Priority priority) {

@@ -41,7 +41,7 @@ public final class Scheduler {
 
     private static final long ASK_AGAIN_MILLIS = 300;
 
-    /** By then the host has started every run that it takes over, so the workers' other runs are left-overs. */
+    /** By then a ledger that is behind has caught up, so the runs that only workers have are left-overs. */
     private static final long ORPHAN_MILLIS = 30_000;
 
     private static final int REMEMBERED_ENDS = 1_000;
@@ -428,7 +428,9 @@ public final class Scheduler {
                                 .noneMatch(run ->
                                         run.legacy != null && run.legacy.name().equals(name))) {
                     String runId = RunRequest.runIdOf(name);
-                    if (ended.contains(runId) || driver(runId).isPresent() || now - startMillis > ORPHAN_MILLIS) {
+                    if (ended.contains(runId)
+                            || driver(runId).isPresent()
+                            || (now - startMillis > ORPHAN_MILLIS && !effects.isRunning(runId))) {
                         members.send(member, new Order.End(name));
                     }
                 }

@@ -3,7 +3,7 @@ package reckon.schedule;
 import java.time.Duration;
 
 /**
- * How long a run may wait while nothing of it moves, whatever it lacks. Its user's deadline is the host's to enforce, and
+ * How long a run may wait while nothing of it moves, whatever it lacks. Its user's deadline is the director's to enforce, and
  * a run that has one has no other limit.
  */
 public final class Standstill {

@@ -99,7 +99,9 @@ final class SimulatedCommitHost implements Effects {
     }
 
     @Override
-    public void foundCurrent(boolean isCurrent) {}
+    public void foundCurrent(boolean isCurrent) {
+        node.isKnownCurrent = isCurrent;
+    }
 
     @Override
     public void askForSecondOpinion() {

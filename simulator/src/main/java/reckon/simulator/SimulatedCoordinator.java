@@ -17,6 +17,9 @@ import reckon.schedule.Scheduler;
 final class SimulatedCoordinator extends Node {
     private static final int COLLECT_MILLIS = 2000;
 
+    /** Whether this process has found that the logbook holds nothing which its ledger has missed. */
+    boolean isKnownCurrent;
+
     private final Simulation simulation;
     private @Nullable SimulatedLeadership leadership;
 
@@ -27,7 +30,9 @@ final class SimulatedCoordinator extends Node {
             if (leadership != null && simulation.consensus.hearsOfLaterTerm(this, leadership.term)) {
                 leadership = null;
             }
-            schedule(scheduler -> scheduler.tick(events.millis()));
+            if (leadership != null) {
+                leadership.tick();
+            }
             commit(Committer::tick);
         });
         every(COLLECT_MILLIS, 0, () -> {

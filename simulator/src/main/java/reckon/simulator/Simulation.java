@@ -57,7 +57,7 @@ final class Simulation {
     double rejectedShare;
     /** What the calendar has gained on the steady clock. */
     long clockAheadMillis;
-    /** Of every run, or 0. The scheduler only has to know that there is one, and nothing here enforces it. */
+    /** Of every run, or 0. */
     long deadlineMillis;
     /** How often a client submits a failed key again. */
     int resubmissions;

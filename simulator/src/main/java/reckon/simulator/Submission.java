@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,13 @@ import reckon.plan.index.IndexUse;
 import reckon.schedule.AttemptView;
 import reckon.schedule.RunFigures;
 import reckon.schedule.RunRequest;
+import reckon.schedule.direct.Inquest;
 
 /** One key, from its client's point of view. */
 final class Submission {
+    /** Marks an error as the report of its checks. */
+    static final String REPORT = "A check found rows";
+
     final String key;
     /** Of its first plan. */
     final TaskModel tasks;
@@ -34,6 +39,7 @@ final class Submission {
     private final List<TaskModel> plans = new ArrayList<>();
 
     private final Map<String, SortedMap<Integer, TaskModel>> executions = new HashMap<>();
+    private final Map<Integer, Inquest> inquests = new HashMap<>();
     private final Map<String, Long> lastNumbers = new HashMap<>();
 
     /** From submit to publication, or to the end of a trial; negative until then. */
@@ -43,6 +49,7 @@ final class Submission {
     RunFigures figures;
 
     List<AttemptView> timeline = List.of();
+    int checks;
     int restarts;
     int revisions;
     /** Committed and never visible: void, or lost together with the ledger. */
@@ -57,14 +64,23 @@ final class Submission {
         this.submittedSeconds = nowSeconds;
     }
 
-    byte[] encode(StagePlan revised) {
+    byte[] encode(StagePlan revised, @Nullable Inquest inquest) {
+        Optional.ofNullable(inquest).ifPresent(open -> inquests.put(plans.size(), open));
         plans.add(new TaskModel(revised, drawsNumbers, tasks.series));
         return new byte[] {(byte) (plans.size() - 1)};
     }
 
+    Optional<Inquest> inquestOf(Execution execution) {
+        return Optional.ofNullable(inquests.get(placeOf(execution)));
+    }
+
+    private static int placeOf(Execution execution) {
+        return execution.plan().length == 0 ? 0 : execution.plan()[0];
+    }
+
     /** The plan that the ledger has for an execution. */
     StagePlan begin(String runId, Execution execution) {
-        TaskModel model = plans.get(execution.plan().length == 0 ? 0 : execution.plan()[0]);
+        TaskModel model = plans.get(placeOf(execution));
         TaskModel other =
                 executions.computeIfAbsent(runId, _ -> new TreeMap<>()).put(execution.number(), model);
         if (other != null && !other.equals(model)) {

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import reckon.coordinator.records.Inquest;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.Run;
 import reckon.plan.RunProfile;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.schedule.direct.Inquest;
 
 /** Where the ledger makes a run wait, or judges its end, otherwise than one would wish. */
 class LedgerLimitsTest {
@@ -41,8 +41,8 @@ class LedgerLimitsTest {
     @Test
     void aDoubledKeyIsARefusalThoughACheckFailsToo() {
         admit("night", WRITER, List.of());
-        String error = Inquest.into("Unique index ids: this run has 1 key(s) more than once: (7).", 1)
-                .after("The check at line 3 found 1 row")
+        String error = Inquest.into("Unique index ids: this run has 1 key(s) more than once: (7).", false, 1)
+                .after("The check at line 3 found 1 row", true)
                 .error();
 
         apply(new Command.Fail(run("night").id(), 1, error, ""));

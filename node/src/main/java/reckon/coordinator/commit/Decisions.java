@@ -21,7 +21,6 @@ import reckon.plan.Json;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.plan.night.Scanned;
-import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
 import reckon.task.TableFiles;
 import reckon.warehouse.Staging;
@@ -29,45 +28,19 @@ import reckon.warehouse.Staging;
 /** Puts what the scheduler has to say of a run into the terms of the commit's state machine. Nothing here blocks its caller. */
 public final class Decisions {
     private final CommitHost host;
-    private final long term;
+
     private final FailedPlans failedPlans;
     private final Path scratch;
     private final Function<PipelineRequest, InputVersions> versions;
     private final EarlyRecords early = new EarlyRecords();
     private final HeldCommits held = new HeldCommits(System::currentTimeMillis, Duration.ofSeconds(1));
 
-    public Decisions(Publisher publisher, long term, Path scratch, Function<PipelineRequest, InputVersions> versions) {
+    public Decisions(Publisher publisher, Path scratch, Function<PipelineRequest, InputVersions> versions) {
         host = publisher.host();
         failedPlans = publisher.failedPlans();
         this.versions = versions;
-        this.term = term;
+
         this.scratch = scratch;
-    }
-
-    public void agree(ActiveRun active, List<RoundItem> items, Consumer<List<Reply.Verdict>> onVerdicts) {
-        Command.Step round = new Command.Agree(
-                active.run().id(),
-                term,
-                active.execution().number(),
-                items.stream().map(ActiveRun::toLedger).toList(),
-                List.of());
-        insist(round, reply -> {
-            if (reply instanceof Reply.Verdicts verdicts) {
-                onVerdicts.accept(verdicts.verdicts());
-            }
-        });
-    }
-
-    public void restart(ActiveRun active) {
-        insist(new Command.Restart(active.run().id(), term, active.execution().number()), _ -> {});
-    }
-
-    public void noteStandstill(String runId, long sinceMillis) {
-        insist(new Command.StandStill(runId, term, sinceMillis), _ -> {});
-    }
-
-    public void revise(ActiveRun active, byte[] plan) {
-        insist(new Command.Revise(active.run().id(), term, active.execution().number(), plan), _ -> {});
     }
 
     public void fail(String runId, int execution, String error, RunStatus.Figures figures) {
@@ -129,7 +102,7 @@ public final class Decisions {
         return files;
     }
 
-    private void insist(Command.Step step, Consumer<Reply> onReply) {
+    public void insist(Command.Step step, Consumer<Reply> onReply) {
         host.post((machine, now) -> machine.insist(step, now).whenDone(onReply, _ -> {}));
     }
 }

@@ -1,21 +1,17 @@
 package reckon.coordinator.records;
 
-import java.util.List;
 import reckon.api.RunStatus;
 import reckon.input.catalog.PinnedCopies;
 import reckon.ledger.Execution;
-import reckon.ledger.Item;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
-import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
-import reckon.schedule.RunRequest;
 
-/** One execution of a run, translated between the ledger's terms and the scheduler's. */
+/** One execution of a run, with its decoded plan. */
 public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehouse) {
     public RunSettings settings() {
         return new RunSettings(
@@ -31,15 +27,8 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
         return run.state().isUndecided() && run.deadlineMillis() != 0;
     }
 
-    public RunRequest request() {
-        List<RoundItem> agreed = execution.agreed().values().stream()
-                .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
-                .toList();
-        return new RunRequest(stages(), settings(), agreed, hasDeadline(), run.priorityForSlots());
-    }
-
     /** A run that is made again is held to the record of what it read, so its input may be a copy. */
-    private StagePlan stages() {
+    public StagePlan stages() {
         StagePlan stages = plan.stages();
         Night night = run.profile().night();
         if (!run.state().isCommitted() || night == null || night.input().isEmpty()) {
@@ -67,9 +56,5 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 work.redoneSeconds(),
                 work.speculativeSeconds(),
                 plan.covers());
-    }
-
-    public static Item toLedger(RoundItem item) {
-        return new Item(item.name(), item.digest(), item.choice(), List.of());
     }
 }

@@ -12,6 +12,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.StoredFormat;
 import reckon.planner.explain.Explanation;
 import reckon.planner.revise.Revisable;
+import reckon.schedule.direct.Inquest;
 import tools.jackson.core.JacksonException;
 
 /**

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.coordinator.records.AdmittedPlan;
@@ -15,12 +14,13 @@ import reckon.planner.PlanOptions;
 import reckon.planner.revise.Reviser;
 import reckon.planner.revise.Surprises;
 import reckon.protocol.WorkerInfo;
+import reckon.schedule.direct.HostedRun;
 
 /**
  * Looks for a better plan for one execution, which goes on meanwhile. The scheduler's thread calls it, and the planning is
  * done on another. The two never use the surprises at once.
  */
-final class Revising {
+final class Revising implements HostedRun.Review {
     private static final Logger LOG = LoggerFactory.getLogger(Revising.class);
 
     private static final Duration CENSUS = Duration.ofMillis(250);
@@ -29,15 +29,15 @@ final class Revising {
     private final AdmittedPlan plan;
     private final Surprises surprises;
     private final Reviser reviser;
+    private final Runnable whenDone;
     private final List<String> passedOver = new CopyOnWriteArrayList<>();
     private CompletableFuture<Optional<byte[]>> search = CompletableFuture.completedFuture(Optional.empty());
 
     private PlanOptions.Cluster cluster;
     private long nextCensusNanos = System.nanoTime();
-    private @Nullable String shortage;
-    private boolean isOpen = true;
 
-    Revising(String runId, AdmittedPlan plan) {
+    Revising(String runId, AdmittedPlan plan, Runnable whenDone) {
+        this.whenDone = whenDone;
         this.runId = runId;
         this.plan = plan;
         cluster = plan.revisable().cluster();
@@ -45,41 +45,18 @@ final class Revising {
         reviser = new Reviser(plan.stages(), plan.revisable());
     }
 
-    /** The execution has failed, and the run will unless there is another plan. */
-    void ranOutOfMemory(String cause) {
-        shortage = cause;
-    }
-
-    Optional<String> shortage() {
-        return Optional.ofNullable(shortage);
-    }
-
     /** The surprises for which no better plan was found. */
     List<String> passedOver() {
         return List.copyOf(passedOver);
     }
 
-    boolean isOpen() {
-        return isOpen;
-    }
-
-    /** The execution has finished, or has been halted. */
-    void close() {
-        isOpen = false;
-    }
-
-    /** The encoded plan that should follow, once there is one. */
-    Optional<byte[]> found() {
+    @Override
+    public Optional<byte[]> found() {
         return search.getNow(Optional.empty());
     }
 
-    /**
-     * Starts a search if there is news, and none is under way or has found a plan.
-     *
-     * @param whenDone runs on any thread
-     * @return whether a plan may still come of what is known now
-     */
-    boolean look(Made made, Supplier<List<WorkerInfo>> alive, Runnable whenDone) {
+    @Override
+    public boolean look(Made made, Supplier<List<WorkerInfo>> alive) {
         if (!search.isDone() || found().isPresent()) {
             return true;
         }

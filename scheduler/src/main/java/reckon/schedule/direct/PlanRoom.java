@@ -1,4 +1,4 @@
-package reckon.coordinator.running;
+package reckon.schedule.direct;
 
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
-package reckon.coordinator.records;
+package reckon.schedule.direct;
 
-import reckon.sql.bind.Checks;
+import reckon.plan.ReckonException;
 
 /**
  * The search for failing checks, once another error has ended a run. A check is often there to explain just that error.
@@ -14,22 +14,33 @@ import reckon.sql.bind.Checks;
  * @param report what the sound ones have found, or empty
  */
 public record Inquest(String cause, int checks, int trying, int sound, int broken, String report) {
-    /** It is over at once if there is nothing to look for. */
-    public static Inquest into(String cause, int checks) {
-        int open = Checks.areReportedBy(cause) ? 0 : checks;
+    /**
+     * It is over at once if there is nothing to look for.
+     *
+     * @param isReport whether the cause is the checks' own report
+     */
+    public static Inquest into(String cause, boolean isReport, int checks) {
+        int open = isReport ? 0 : checks;
         return new Inquest(cause, open, open, 0, open + 1, "");
     }
 
-    /** @param error with which the present plan has ended, or empty */
-    public Inquest after(String error) {
-        boolean isSound = error.isEmpty() || Checks.areReportedBy(error);
+    /**
+     * @param error with which the present plan has ended, or empty
+     * @param isReport whether that is the checks' own report
+     */
+    public Inquest after(String error, boolean isReport) {
+        boolean isSound = error.isEmpty() || isReport;
         int most = isSound ? trying : sound;
         int least = isSound ? broken : trying;
         return new Inquest(cause, checks, (most + least) / 2, most, least, isSound ? error : report);
     }
 
-    public boolean isOver() {
+    boolean isOver() {
         return broken == sound + 1;
+    }
+
+    ReckonException failure() {
+        return new ReckonException(ReckonException.Kind.DATA, error());
     }
 
     /** If all checks can be computed, it is the same whether they or the cause came first. */

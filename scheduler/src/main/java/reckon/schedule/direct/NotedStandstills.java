@@ -1,21 +1,22 @@
-package reckon.schedule;
+package reckon.schedule.direct;
 
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import reckon.schedule.Standstill;
 
 /**
  * Carries the {@link Standstill} of each run without a deadline from one leader to the next, through the ledger. One serves
  * a term. Only a long wait and its end are noted, so a run that moves adds no entry.
  */
-public final class NotedStandstills {
+final class NotedStandstills {
     private static final long NOTED_AFTER_MILLIS = 90_000;
 
     /** A new leader's workers have made progress by then, and a part that knows why a run waits has ended it in its own words. */
     private static final long GRACE_MILLIS = 120_000;
 
     /** Neither method may block. Both are called again until the ledger shows their effect. */
-    public interface Host {
+    interface Host {
         /** @param sinceMillis 0 once the run moves again */
         void noteStandstill(String runId, long sinceMillis);
 
@@ -26,7 +27,7 @@ public final class NotedStandstills {
     /** When this leader first saw each run, or last saw it move. */
     private final Map<String, Long> lastMillis = new HashMap<>();
 
-    public NotedStandstills(Host host) {
+    NotedStandstills(Host host) {
         this.host = host;
     }
 
@@ -36,7 +37,7 @@ public final class NotedStandstills {
      * @param notedMillis as the ledger has it
      * @param movedMillis when it last moved under this leader, or 0
      */
-    public void look(String runId, long notedMillis, long movedMillis, long nowMillis) {
+    void look(String runId, long notedMillis, long movedMillis, long nowMillis) {
         long ownMillis = lastMillis.merge(runId, nowMillis, (before, _) -> Math.max(before, movedMillis));
         long sinceMillis = notedMillis == 0 ? ownMillis : Math.max(movedMillis, notedMillis);
         long toNoteMillis = nowMillis - sinceMillis < NOTED_AFTER_MILLIS ? 0 : sinceMillis;
@@ -47,7 +48,7 @@ public final class NotedStandstills {
         }
     }
 
-    public void keepOnly(Collection<String> runIds) {
+    void keepOnly(Collection<String> runIds) {
         lastMillis.keySet().retainAll(runIds);
     }
 }

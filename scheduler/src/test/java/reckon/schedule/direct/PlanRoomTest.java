@@ -1,4 +1,4 @@
-package reckon.coordinator.running;
+package reckon.schedule.direct;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package reckon.coordinator.records;
+package reckon.schedule.direct;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +10,11 @@ class InquestTest {
     @Test
     void findsAllChecksThatCanBeComputedInFewPlans() {
         for (int computable = 0; computable <= CHECKS; computable++) {
-            Inquest inquest = Inquest.into("no number", CHECKS);
+            Inquest inquest = Inquest.into("no number", false, CHECKS);
             int plans = 0;
             for (; !inquest.isOver(); plans++) {
-                inquest = inquest.after(inquest.trying() > computable ? "another error" : reportOf(inquest.trying()));
+                boolean isSound = inquest.trying() <= computable;
+                inquest = inquest.after(isSound ? reportOf(inquest.trying()) : "another error", isSound);
             }
             assertThat(plans).isLessThanOrEqualTo(computable == CHECKS ? 1 : 6);
             assertThat(inquest.error())
@@ -24,8 +25,8 @@ class InquestTest {
 
     @Test
     void thereIsNoneWithoutChecksOrAfterTheirOwnReport() {
-        assertThat(Inquest.into("no number", 0).isOver()).isTrue();
-        assertThat(Inquest.into(reportOf(1), CHECKS).isOver()).isTrue();
+        assertThat(Inquest.into("no number", false, 0).isOver()).isTrue();
+        assertThat(Inquest.into(reportOf(1), true, CHECKS).isOver()).isTrue();
     }
 
     private static String reportOf(int line) {

@@ -1,0 +1,133 @@
+package reckon.coordinator.running;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.coordinator.commit.Decisions;
+import reckon.coordinator.records.ActiveRun;
+import reckon.coordinator.records.AdmittedPlan;
+import reckon.input.Parallel;
+import reckon.plan.RunSettings;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
+import reckon.planner.revise.ChecksAlone;
+import reckon.schedule.RunFigures;
+import reckon.schedule.Scheduler;
+import reckon.schedule.direct.HostedRun;
+import reckon.schedule.direct.Inquest;
+import reckon.sql.bind.Checks;
+
+/** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
+final class LiveRun implements HostedRun {
+    private static final Logger LOG = LoggerFactory.getLogger(LiveRun.class);
+
+    private final ActiveRun active;
+    private final Decisions decisions;
+    private final Measuring measuring;
+    private final Executor schedulersThread;
+    private final Optional<Revising> revising;
+
+    /** @param afterSearch runs on any thread when a search for a better plan has ended */
+    LiveRun(
+            ActiveRun active,
+            Decisions decisions,
+            Measuring measuring,
+            Executor schedulersThread,
+            Runnable afterSearch) {
+        this.active = active;
+        this.decisions = decisions;
+        this.measuring = measuring;
+        this.schedulersThread = schedulersThread;
+        revising = Optional.of(active.plan())
+                .filter(plan -> plan.revisable().mayChange())
+                .map(plan -> new Revising(active.run().id(), plan, afterSearch));
+    }
+
+    ActiveRun active() {
+        return active;
+    }
+
+    Optional<RunRecord> recordIn(Scheduler scheduler, long nowMillis) {
+        String runId = active.run().id();
+        return scheduler
+                .view(runId)
+                .map(view -> new RunRecord(
+                        active.plan().explanation(),
+                        active.plan().revisable().revisions(),
+                        revising.map(Revising::passedOver).orElse(List.of()),
+                        scheduler.made(runId).orElse(null),
+                        active.run().admittedAtMillis(),
+                        nowMillis,
+                        view,
+                        scheduler.timeline(runId)));
+    }
+
+    @Override
+    public StagePlan stages() {
+        return active.stages();
+    }
+
+    @Override
+    public RunSettings settings() {
+        return active.settings();
+    }
+
+    @Override
+    public Optional<Review> review() {
+        return revising.map(Review.class::cast);
+    }
+
+    @Override
+    public int checks() {
+        return active.plan().revisable().checks();
+    }
+
+    @Override
+    public boolean isReportOfChecks(String error) {
+        return Checks.areReportedBy(error);
+    }
+
+    @Override
+    public Optional<Inquest> inquest() {
+        return Optional.ofNullable(active.plan().inquest());
+    }
+
+    @Override
+    public void planChecks(Inquest inquest, Consumer<Optional<byte[]>> then) {
+        AdmittedPlan plan = active.plan();
+        var _ = Parallel.start(
+                        "inquest",
+                        () -> Optional.of(plan.revised(
+                                        ChecksAlone.plan(
+                                                plan.revisable(), plan.stages().sources(), inquest.trying()),
+                                        inquest)
+                                .encode()))
+                .exceptionally(failure -> {
+                    LOG.warn(
+                            "The checks of run {} could not be planned alone",
+                            active.run().id(),
+                            failure);
+                    return Optional.empty();
+                })
+                .thenAccept(next -> schedulersThread.execute(() -> then.accept(next)));
+    }
+
+    @Override
+    public void scanned(List<TaskReport> reports) {
+        decisions.scanned(active, reports);
+    }
+
+    @Override
+    public void commit(List<TaskReport> reports, RunFigures figures) {
+        decisions.commit(active, reports, figures);
+        measuring.finished(active.plan().explanation(), figures);
+    }
+
+    @Override
+    public Optional<String> commitWaitsFor() {
+        return decisions.waitingFor(active.run().id());
+    }
+}
