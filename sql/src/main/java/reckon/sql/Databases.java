@@ -38,18 +38,27 @@ public final class Databases {
      */
     private static final String UNEVEN_AVERAGES = "aggregate_function_rewriter";
 
-    /** For SQL that runs as the user wrote it. The second takes {@code {Id: x}} and {@code {id: x}} for one value. */
-    public static final String WRITTEN_SQL_DISABLES = UNEVEN_AVERAGES + ",common_subexpressions";
+    /**
+     * These compute one of two formulas, aggregates or subqueries that compare as equal, though {@code {Id: x}} is not
+     * {@code {id: x}}, and a list of one month is not one of 30 days.
+     */
+    private static final String FALSE_TWINS = "common_subexpressions,common_aggregate,common_subplan";
 
     /**
-     * For SQL from {@link SqlWriter}. Join order and build side are the planner's. The next four may scan a source twice,
-     * which gives no rows and no error if it can be read only once. Those of lists and patterns compute an operand ahead
+     * For SQL that runs as the user wrote it. The last three scan a source twice and join the rows again, and one of them
+     * has given a join's key for a rank.
+     */
+    public static final String WRITTEN_SQL_DISABLES =
+            UNEVEN_AVERAGES + "," + FALSE_TWINS + ",window_self_join,late_materialization,top_n_window_elimination";
+
+    /**
+     * For SQL from {@link SqlWriter}. Join order and build side are the planner's. A second scan gives no rows and no
+     * error here, since a source can be read only once. The optimisers of lists and patterns compute an operand ahead
      * of the TRY, CASE or earlier condition that guards it. The first also adds a join, which reorders the rows of a
      * projection; {@link LongLists} writes that join openly.
      */
     public static final String PLANNED_SQL_DISABLES =
-            "join_order,build_side_probe_side,window_self_join,late_materialization,top_n_window_elimination,"
-                    + "common_subplan,in_clause,regex_range," + UNEVEN_AVERAGES;
+            WRITTEN_SQL_DISABLES + ",join_order,build_side_probe_side,in_clause,regex_range";
 
     /**
      * Where DuckDB 2.0 changed what a query means and kept a switch, this gives the meaning of 1.5, which pipelines were

@@ -29,10 +29,16 @@ public final class Workbench implements AutoCloseable {
             Map.of("day", "2027-01-04", "odd", "it's; --"), Instant.parse("2027-01-04T23:30:00Z"), "UTC");
 
     private final Path folder;
+    private final BindSettings settings;
     private final Session stock;
     private final Session planned;
 
     Workbench(Path folder) throws SQLException {
+        this(folder, SETTINGS.timeZone());
+    }
+
+    public Workbench(Path folder, String zone) throws SQLException {
+        this.settings = new BindSettings(SETTINGS.variables(), Instant.parse("2027-01-04T23:30:00Z"), zone);
         this.folder = folder;
         this.stock = open(Databases.WRITTEN_SQL_DISABLES);
         this.planned = open(Databases.PLANNED_SQL_DISABLES);
@@ -41,17 +47,18 @@ public final class Workbench implements AutoCloseable {
     }
 
     private Session open(String disabled) throws SQLException {
-        return new Session(Databases.open(new Databases.Settings(1, 0, null, "UTC", List.of(folder), disabled)));
+        return new Session(
+                Databases.open(new Databases.Settings(1, 0, null, settings.timeZone(), List.of(folder), disabled)));
     }
 
-    void write(String path, String query) {
+    public void write(String path, String query) {
         folder.resolve(path).getParent().toFile().mkdirs();
         stock.execute(
                 "COPY (" + query + ") TO " + Sql.literal(folder.resolve(path).toString()));
     }
 
     public Pipeline bind(String sql) {
-        Pipeline pipeline = Binder.bind("test.sql", sql, SETTINGS, this::resolve);
+        Pipeline pipeline = Binder.bind("test.sql", sql, settings, this::resolve);
         pipeline.steps().forEach(step -> PlanChecker.check(step.body(), pipeline));
         assertThat(Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(pipeline), Pipeline.class))
                 .isEqualTo(pipeline);

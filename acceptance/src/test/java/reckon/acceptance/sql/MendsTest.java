@@ -103,6 +103,9 @@ class MendsTest {
             SELECT min(span, 2)[2], max(span, 2)[2] FROM spans | 2 days 01:00:00,800:00:00
             SELECT DISTINCT (max(span, 3) OVER ())[3] FROM spans | 60:00:00
             SELECT list_sort(list(span))[2], median(span), max(span), arg_max(span, span, 2)[2] FROM spans | 2 days 01:00:00,60:00:00,40 days,800:00:00
+            SELECT day(d + [INTERVAL 1 MONTH][id]), day(d + [INTERVAL 30 DAY][id]) FROM (SELECT id, DATE '2027-01-31' + id AS d FROM sales WHERE id = 1) | 1,3
+            SELECT day(d + {p: INTERVAL 1 MONTH, id: id}.p), day(d + MAP {1: INTERVAL 1 MONTH}[id]), day(d + MAP {1: INTERVAL 30 DAY}[id]) FROM (SELECT id, DATE '2027-01-31' + id AS d FROM sales WHERE id = 1) | 1,1,3
+            SELECT hour(date_trunc('hour', t) AT TIME ZONE 'UTC'), count(*) FROM (SELECT TIMESTAMPTZ '2027-11-07 05:00:00+00' + to_minutes(25 * id) AS t FROM sales) GROUP BY date_trunc('hour', t) | 5,2; 6,2
             SELECT day(d + INTERVAL 60 DAY), day(d + INTERVAL 2 MONTH) FROM (SELECT DATE '2027-06-30' + id AS d FROM sales WHERE id = 1) | 30,1
 
             SELECT t::DATE, t::TIMESTAMP FROM ends | 1965-12-31,1965-12-31 23:59:59.999999; 2028-02-29,2028-02-29 23:59:59.999999; infinity,infinity; null,null
@@ -248,6 +251,19 @@ class MendsTest {
         Files.write(engine.input().resolve("zones.csv"), Lists.join(List.of("zone,sent"), lines));
         String query = "SELECT (sent AT TIME ZONE zone)::TIME, count(*) FROM 'zones.csv' GROUP BY 1";
         assertThat(rows(engine.run(pipeline("", query), InProcess.OPTIONS))).isEqualTo("12:30:00," + lines.size());
+    }
+
+    @Test
+    void aRankIsNotTakenForTheKeyOfItsJoin() {
+        String tables = """
+                CREATE TEMP TABLE carriers AS SELECT 700 + id AS carrier FROM 'trips/*.parquet' WHERE id < 3;
+                CREATE TEMP TABLE events AS SELECT 700 + line AS carrier, km FROM 'trips/*.parquet';""";
+        String query = """
+                SELECT e.carrier, e.km, r.place FROM events e
+                JOIN (SELECT carrier, row_number() OVER (ORDER BY carrier) AS place FROM carriers) r ON r.carrier = e.carrier
+                QUALIFY row_number() OVER (PARTITION BY e.carrier ORDER BY e.km) = 1""";
+        assertThat(rows(engine.check(pipeline(tables, query), InProcess.OPTIONS)))
+                .isEqualTo("700,0,1; 701,10,2; 702,20,3");
     }
 
     private static void reference(String sql, Path out) {

@@ -65,6 +65,7 @@ public final class Mends {
                 new OrderedOffsets(),
                 new FiniteVariances(),
                 new JsonInstants(session),
+                new OffsetChanges(session),
                 new ReleasedArguments(),
                 new ExactFormulas(macros));
     }

@@ -22,7 +22,7 @@ public final class ReleasedFunctions {
     private static final String FMOD = "(x, y) AS x - y * system.main.floor(x / y)";
 
     public static final List<String> MACROS = Lists.join(
-            ReleasedArguments.MACROS,
+            Lists.join(ReleasedArguments.MACROS, OffsetChanges.MACROS),
             List.of(
                     FiniteVariances.MACRO,
                     JsonInstants.MACRO,
