@@ -445,8 +445,8 @@ public final class Catalog implements AutoCloseable {
      */
     public synchronized void requireDeclared(Pipeline pipeline, List<Source> read, String sql) {
         List<String> refusals = read.stream()
-                .filter(source -> undeclared.containsKey(source.spec()))
-                .flatMap(source -> undeclared.get(source.spec()).refusals(source, pipeline.bills(), sql))
+                .flatMap(source -> Stream.ofNullable(undeclared.get(source.spec()))
+                        .flatMap(columns -> columns.refusals(source, pipeline.bills(), sql)))
                 .toList();
         if (!refusals.isEmpty() && !trustsGuesses && !runExists()) {
             throw new ReckonException(USAGE, String.join("\n", refusals));

@@ -107,9 +107,9 @@ final class CsvAdmission {
     }
 
     private Layout settled(Layout layout) {
-        Set<String> unsampled = guesses.keySet().stream()
-                .filter(name -> guesses.get(name).content() == Content.NOTHING)
-                .map(Layout::keyOf)
+        Set<String> unsampled = guesses.entrySet().stream()
+                .filter(column -> column.getValue().content() == Content.NOTHING)
+                .map(column -> Layout.keyOf(column.getKey()))
                 .collect(Collectors.toSet());
         return CsvSource.settle(
                 layout,
