@@ -23,7 +23,7 @@ import reckon.acceptance.planner.InProcess;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
 import reckon.plan.Pipeline;
-import reckon.planner.rewrite.column.ReadFields;
+import reckon.planner.driver.ReadFields;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 

@@ -43,7 +43,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.night.InputRecord;
-import reckon.planner.rewrite.column.ReadFields;
+import reckon.planner.driver.ReadFields;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.apart.Binders;

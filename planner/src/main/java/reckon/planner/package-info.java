@@ -1,5 +1,5 @@
 /**
- * Turns a bound pipeline into stages, edges and rounds, without I/O. {@link reckon.planner.Planner} is the entry point:
- * it rewrites the pipeline, then cuts it into stages.
+ * Turns a bound pipeline into stages, edges and rounds, without I/O. This package has what all parts share. Start reading
+ * at {@code driver.Planner}.
  */
 package reckon.planner;

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.planner.Planned;
 import reckon.planner.Rule;
+import reckon.planner.stage.Planned;
 
 /** First estimates, on files whose first rows are unlike the rest. */
 class EstimatesTest {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.plan.PlanningThread;
-import reckon.planner.Planner;
+import reckon.planner.driver.Planner;
 
 /** How the planner's work grows with a pipeline. It is measured in bytes allocated, which the machine's load does not change. */
 class LongListsTest {

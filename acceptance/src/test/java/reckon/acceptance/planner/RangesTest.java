@@ -20,10 +20,10 @@ import reckon.plan.Edge;
 import reckon.plan.Source;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planned;
-import reckon.planner.Planner;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
+import reckon.planner.driver.Planner;
+import reckon.planner.stage.Planned;
 
 /** Rows that move once into ranges, the steps that then run in place, and the small values that their tasks derive. */
 @Execution(ExecutionMode.CONCURRENT)

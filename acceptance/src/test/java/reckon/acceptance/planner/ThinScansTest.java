@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Source;
-import reckon.planner.rewrite.column.ReadFields;
+import reckon.planner.driver.ReadFields;
 
 /** What scans and samples leave unread changes no result. */
 class ThinScansTest {

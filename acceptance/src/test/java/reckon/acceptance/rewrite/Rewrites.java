@@ -14,7 +14,7 @@ import reckon.planner.ExprText;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
-import reckon.planner.rewrite.Rewriter;
+import reckon.planner.driver.Rewriter;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.StagePlanner;
 

@@ -14,8 +14,8 @@ import reckon.plan.index.IndexUse;
 import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
-import reckon.planner.Planned;
 import reckon.planner.revise.Revisable;
+import reckon.planner.stage.Planned;
 import reckon.sql.script.Wording;
 
 /** A planned request, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */

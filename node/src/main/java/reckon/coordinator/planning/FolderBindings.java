@@ -12,7 +12,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.planner.rewrite.filter.ScanFilters;
+import reckon.planner.driver.ScanFilters;
 
 /** Binds one pipeline on various columns of some of its sources, each choice of columns once. */
 final class FolderBindings {

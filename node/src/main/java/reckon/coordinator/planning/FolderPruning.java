@@ -22,7 +22,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.planner.rewrite.column.ReadFields;
+import reckon.planner.driver.ReadFields;
 import reckon.sql.Session;
 import reckon.sql.script.Wording;
 

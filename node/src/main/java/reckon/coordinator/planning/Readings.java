@@ -21,7 +21,7 @@ import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.TableOutline;
 import reckon.plan.index.Claims;
-import reckon.planner.rewrite.filter.ScanFilters;
+import reckon.planner.driver.ScanFilters;
 
 /** Finds what each table of a pipeline reads of earlier runs. */
 public final class Readings {

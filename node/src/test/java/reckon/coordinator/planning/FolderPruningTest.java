@@ -24,7 +24,7 @@ import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.planner.rewrite.column.ReadFields;
+import reckon.planner.driver.ReadFields;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;

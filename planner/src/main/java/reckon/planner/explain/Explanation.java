@@ -18,12 +18,12 @@ import reckon.plan.StagePlan;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planned;
-import reckon.planner.Planner;
 import reckon.planner.Statistics;
+import reckon.planner.driver.Planner;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.EdgePrices;
 import reckon.planner.stage.OperatorClass;
+import reckon.planner.stage.Planned;
 
 /**
  * A plan as {@code explain} shows it. Written as JSON, it is the output of {@code explain --json}. Rows, bytes and

@@ -7,7 +7,7 @@ import reckon.plan.StoredFormat;
 import reckon.planner.Counts;
 import reckon.planner.PlanOptions;
 import reckon.planner.Statistics;
-import reckon.planner.rewrite.Rewriter;
+import reckon.planner.driver.Rewriter;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.StagePlanner;
 

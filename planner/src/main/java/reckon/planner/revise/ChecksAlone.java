@@ -9,7 +9,7 @@ import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.Source;
-import reckon.planner.Planner;
+import reckon.planner.driver.Planner;
 
 /** Plans a pipeline's first checks and what they read, without its tables, its indexes and its other statements. */
 public final class ChecksAlone {

@@ -7,10 +7,10 @@ import reckon.plan.PlanningThread;
 import reckon.plan.revise.Revision;
 import reckon.planner.Counts;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planned;
-import reckon.planner.Planner;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
+import reckon.planner.driver.Planner;
+import reckon.planner.stage.Planned;
 
 /**
  * What is kept beside a plan, so that any leader can revise it.

@@ -17,11 +17,11 @@ import reckon.plan.revise.Made;
 import reckon.plan.revise.Revision;
 import reckon.planner.Counts;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planned;
 import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.Outlook;
+import reckon.planner.stage.Planned;
 import reckon.planner.stage.StagePlanner;
 
 /**

@@ -14,7 +14,6 @@ import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
 import reckon.planner.UniqueKeys;
-import reckon.planner.rewrite.column.Liveness;
 
 /**
  * Makes every order total, so that each attempt on any cluster gives the same rows.
@@ -22,7 +21,7 @@ import reckon.planner.rewrite.column.Liveness;
  * <p>Ties break on the columns that are live in the pipeline as written, in the order of the input. Rows that are still
  * equal cannot be told apart by any output. These columns travel anyway, and no rule that runs later changes a winner.
  */
-final class BreakTies implements Liveness.Visitor {
+public final class BreakTies implements Liveness.Visitor {
     private final UniqueKeys unique;
     private final boolean everyColumn;
 
@@ -31,7 +30,7 @@ final class BreakTies implements Liveness.Visitor {
         this.everyColumn = everyColumn;
     }
 
-    static Pipeline onLiveColumns(Pipeline pipeline, Context context) {
+    public static Pipeline onLiveColumns(Pipeline pipeline, Context context) {
         return Liveness.walk(pipeline, context, new BreakTies(pipeline, false));
     }
 
@@ -39,7 +38,7 @@ final class BreakTies implements Liveness.Visitor {
      * For plans that carry dead columns, since attempts are compared by digests of all that they send. The dead columns
      * come last, so they decide nothing that an output shows.
      */
-    static Pipeline onRemainingColumns(Pipeline pipeline, Context context) {
+    public static Pipeline onRemainingColumns(Pipeline pipeline, Context context) {
         return Liveness.walk(pipeline, context, new BreakTies(pipeline, true));
     }
 
@@ -47,7 +46,7 @@ final class BreakTies implements Liveness.Visitor {
      * Values that are equal but look different are parted after all ties, so a dead column would come before that and
      * decide what an output shows. Such a plan cannot carry dead columns.
      */
-    static boolean ordersEqualForms(Pipeline pipeline) {
+    public static boolean ordersEqualForms(Pipeline pipeline) {
         return pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .flatMap(rel -> switch (rel) {

@@ -28,7 +28,7 @@ public final class Context {
     private final Set<String> stepNames = new HashSet<>();
     private final Map<String, Note> notesByText = new LinkedHashMap<>();
 
-    Context(Pipeline pipeline, Statistics statistics, PlanOptions options) {
+    public Context(Pipeline pipeline, Statistics statistics, PlanOptions options) {
         this.columns = new ColumnFactory(pipeline.nextColumnId());
         this.statistics = statistics;
         this.options = options;
@@ -97,7 +97,7 @@ public final class Context {
         return name;
     }
 
-    List<Note> notes() {
+    public List<Note> notes() {
         return List.copyOf(notesByText.values());
     }
 }

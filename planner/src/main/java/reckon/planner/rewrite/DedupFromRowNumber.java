@@ -15,10 +15,10 @@ import reckon.plan.WindowCall;
  *
  * <pre>Filter(n = 1, Window(X, n := row_number()))  =>  Project(Dedup(X), n := 1)</pre>
  */
-final class DedupFromRowNumber {
+public final class DedupFromRowNumber {
     private DedupFromRowNumber() {}
 
-    static Pipeline apply(Pipeline pipeline, Context context) {
+    public static Pipeline apply(Pipeline pipeline, Context context) {
         return context.mapOperators(pipeline, (rel, _) -> rel instanceof Rel.Filter filter ? convert(filter) : rel);
     }
 

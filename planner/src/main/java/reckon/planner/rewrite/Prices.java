@@ -12,7 +12,6 @@ import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions.Cluster;
 import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
-import reckon.planner.rewrite.column.Liveness;
 
 /** What parts of a pipeline add to a run before it is cut into stages: seconds, with work spread over all slots. */
 public record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {

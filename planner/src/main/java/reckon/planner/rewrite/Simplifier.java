@@ -16,7 +16,6 @@ import reckon.plan.Expr.Comparison;
 import reckon.plan.Lists;
 import reckon.plan.Raising;
 import reckon.plan.Type;
-import reckon.planner.rewrite.filter.ValueSet;
 
 /** Rewrites an expression into a simpler one with the same value on every row, NULL included, and no new error. */
 public final class Simplifier {

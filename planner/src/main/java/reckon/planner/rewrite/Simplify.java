@@ -5,13 +5,12 @@ import reckon.plan.Assignment;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
-import reckon.planner.rewrite.column.MergeProjections;
 
 /** Simplifies expressions, merges projections, and drops the branches of a union that no row can come from. */
-final class Simplify {
+public final class Simplify {
     private Simplify() {}
 
-    static Pipeline apply(Pipeline pipeline, Context context) {
+    public static Pipeline apply(Pipeline pipeline, Context context) {
         return context.mapOperators(pipeline, (rel, _) -> simplify(rel));
     }
 

@@ -11,7 +11,6 @@ import reckon.plan.Rel;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planned;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
 import reckon.planner.estimate.Estimator;

@@ -16,8 +16,8 @@ import reckon.plan.Stage;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planner;
 import reckon.planner.Statistics;
+import reckon.planner.driver.Planner;
 
 class ClaimRangesTest {
     private static final PlanOptions EIGHT_SLOTS = PlanOptions.defaults(new PlanOptions.Cluster(4, 4, 8, 1L << 30));

@@ -14,9 +14,9 @@ import reckon.planner.Rule;
 import reckon.planner.SplitCall;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Liveness;
 import reckon.planner.rewrite.Rels;
 import reckon.planner.rewrite.column.FreshIds;
-import reckon.planner.rewrite.column.Liveness;
 
 /**
  * Gives rows the totals of their partitions without moving or sorting them, where the partitions are few and large.

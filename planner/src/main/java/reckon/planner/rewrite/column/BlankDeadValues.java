@@ -8,6 +8,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Liveness;
 
 /**
  * Replaces by NULL a value that nothing reads and that could raise, make a choice or need a window. DuckDB never evaluates it, so it

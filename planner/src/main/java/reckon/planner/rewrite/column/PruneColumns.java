@@ -17,6 +17,8 @@ import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Liveness;
+import reckon.planner.rewrite.MergeProjections;
 import reckon.planner.rewrite.Rels;
 
 /**

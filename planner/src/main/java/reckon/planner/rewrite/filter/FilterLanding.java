@@ -11,6 +11,7 @@ import reckon.plan.Rel;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Guards;
 import reckon.planner.rewrite.Rels;
+import reckon.planner.rewrite.ValueSet;
 
 /**
  * Applies the filters that can go no further, leaving out those that would drop nothing or too little.

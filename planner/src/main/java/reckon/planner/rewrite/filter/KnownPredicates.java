@@ -11,6 +11,7 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
+import reckon.planner.rewrite.ValueSet;
 import reckon.planner.rewrite.column.Renaming;
 
 /** The predicates that hold on every row of an operator, because a filter below it has applied them. */

@@ -18,8 +18,8 @@ import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.planner.Growth;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Liveness;
 import reckon.planner.rewrite.Rels;
-import reckon.planner.rewrite.column.Liveness;
 
 /**
  * Computes a formula that takes only some values, such as a cast of text, just for the rows in which it is read. A filter

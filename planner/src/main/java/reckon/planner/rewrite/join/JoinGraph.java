@@ -11,8 +11,8 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
+import reckon.planner.rewrite.MergeProjections;
 import reckon.planner.rewrite.Rels;
-import reckon.planner.rewrite.column.MergeProjections;
 
 /**
  * A tree of inner joins taken apart, so that it can be put together in another order. Anything that can raise stays

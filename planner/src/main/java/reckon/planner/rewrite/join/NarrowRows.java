@@ -17,9 +17,9 @@ import reckon.planner.ExprText;
 import reckon.planner.Rule;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Liveness;
+import reckon.planner.rewrite.MergeProjections;
 import reckon.planner.rewrite.Rels;
-import reckon.planner.rewrite.column.Liveness;
-import reckon.planner.rewrite.column.MergeProjections;
 
 /**
  * Computes below a join a value that is smaller than the columns that it frees.

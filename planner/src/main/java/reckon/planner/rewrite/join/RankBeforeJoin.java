@@ -14,8 +14,8 @@ import reckon.planner.Rule;
 import reckon.planner.UniqueKeys;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Liveness;
 import reckon.planner.rewrite.Rels;
-import reckon.planner.rewrite.column.Liveness;
 import reckon.planner.rewrite.column.Renaming;
 
 /**

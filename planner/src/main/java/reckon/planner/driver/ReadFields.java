@@ -1,4 +1,4 @@
-package reckon.planner.rewrite.column;
+package reckon.planner.driver;
 
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +8,7 @@ import reckon.plan.Column;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
+import reckon.planner.rewrite.Liveness;
 import reckon.planner.rewrite.view.DropUnreadViews;
 
 /** The fields that can affect a pipeline's results. No estimate needs a sample of the others. */

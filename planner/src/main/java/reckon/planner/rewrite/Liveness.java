@@ -1,4 +1,4 @@
-package reckon.planner.rewrite.column;
+package reckon.planner.rewrite;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,8 +15,6 @@ import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
-import reckon.planner.rewrite.Context;
-import reckon.planner.rewrite.Rels;
 
 /** Walks a pipeline from its outputs to its scans, knowing at each operator which of its columns can affect a result. */
 public final class Liveness {
@@ -41,7 +39,7 @@ public final class Liveness {
         return context.withSteps(pipeline, walk(pipeline.steps(), visitor));
     }
 
-    static List<Step> walk(List<Step> original, Visitor visitor) {
+    public static List<Step> walk(List<Step> original, Visitor visitor) {
         Liveness liveness = new Liveness(visitor);
         List<Step> steps = new ArrayList<>();
         for (Step step : original.reversed()) {

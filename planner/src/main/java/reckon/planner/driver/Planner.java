@@ -1,8 +1,10 @@
-package reckon.planner;
+package reckon.planner.driver;
 
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
-import reckon.planner.rewrite.Rewriter;
+import reckon.planner.PlanOptions;
+import reckon.planner.Statistics;
+import reckon.planner.stage.Planned;
 import reckon.planner.stage.StagePlanner;
 
 /** Plans a pipeline. It does no I/O of its own, and the same arguments always give the same plan. */

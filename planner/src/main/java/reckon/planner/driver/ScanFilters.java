@@ -1,4 +1,4 @@
-package reckon.planner.rewrite.filter;
+package reckon.planner.driver;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,7 +6,6 @@ import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.Rel;
-import reckon.planner.rewrite.Rewriter;
 
 /**
  * The rows of each source that can affect a pipeline's results. It needs only the sources' columns, and its answers

@@ -1,4 +1,4 @@
-package reckon.planner.rewrite;
+package reckon.planner.driver;
 
 import java.util.function.BiFunction;
 import reckon.plan.Pipeline;
@@ -6,6 +6,11 @@ import reckon.planner.PlanOptions;
 import reckon.planner.PlanSize;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
+import reckon.planner.rewrite.BreakTies;
+import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.DedupFromRowNumber;
+import reckon.planner.rewrite.Rewritten;
+import reckon.planner.rewrite.Simplify;
 import reckon.planner.rewrite.aggregate.AggregateBeforeJoin;
 import reckon.planner.rewrite.aggregate.ExactStatistics;
 import reckon.planner.rewrite.aggregate.GroupDistinctValues;

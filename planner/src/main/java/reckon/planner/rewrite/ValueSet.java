@@ -1,4 +1,4 @@
-package reckon.planner.rewrite.filter;
+package reckon.planner.rewrite;
 
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,7 +22,7 @@ public record ValueSet(Expr subject, List<Expr> values) {
     }
 
     /** Whether the second predicate is sure to hold wherever the first does. */
-    static boolean implies(Expr first, Expr second) {
+    public static boolean implies(Expr first, Expr second) {
         if (first.equals(second)
                 || (second instanceof Expr.Or or && or.terms().stream().anyMatch(term -> implies(first, term)))) {
             return true;

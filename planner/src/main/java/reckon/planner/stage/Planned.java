@@ -1,12 +1,10 @@
-package reckon.planner;
+package reckon.planner.stage;
 
 import java.util.List;
 import reckon.plan.StagePlan;
 import reckon.plan.cost.Conditions;
 import reckon.plan.index.UniqueIndex;
 import reckon.planner.rewrite.Rewritten;
-import reckon.planner.stage.EdgePrices;
-import reckon.planner.stage.OperatorClass;
 
 /**
  * A plan, what it is expected to cost, and why it is as it is. Only {@link #plan} is needed to run it.

@@ -1,4 +1,4 @@
-package reckon.planner.rewrite.column;
+package reckon.planner.rewrite;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +10,6 @@ import reckon.plan.Expr;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.planner.Growth;
-import reckon.planner.rewrite.Rels;
 
 /**
  * Makes one projection of two, unless a value would be computed twice, inside a TRY or nested deeply, and none of one that changes
