@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.sql.reference.ReferenceRun;
 
@@ -338,9 +337,11 @@ class AsReleasedTest {
                 CREATE MACRO total(c) AS TABLE SELECT sum(c) FROM v;
                 CREATE MACRO middle(c) AS TABLE SELECT median(d + c) FROM v;
                 CREATE MACRO above(c) AS TABLE SELECT d FROM v WHERE d > (SELECT median(d + c) FROM v);
+                CREATE MACRO named(c) AS TABLE SELECT median(d + c) AS m FROM v;
+                CREATE MACRO alone(c) AS (SELECT median(d + c) FROM v);
+                CREATE MACRO most(c) AS TABLE SELECT (SELECT max(i + c) FROM 't/*.parquet');
                 CREATE MACRO "one more"(c) AS c + 1;
-                CREATE TABLE first AS FROM spread(), spread(0), middle(1), (SELECT described() AS j);
-                FROM middle(1) WHERE false;
+                CREATE TABLE first AS FROM spread(), spread(0), (SELECT described() AS j);
                 SELECT CASE WHEN (SELECT count(*) FROM 't/*.parquet') = 0 THEN error('no input') END;
                 CREATE TABLE result AS\s""" + query;
     }
@@ -362,9 +363,10 @@ class AsReleasedTest {
             FROM (SELECT (SELECT max(i) FROM 't/*.parquet')) s(m)                | 199
             FROM (SELECT (SELECT stddev(i::DOUBLE) FROM 't/*.parquet' WHERE i < 3)) s(m) | 1.0
             UNPIVOT (FROM total(2)) ON COLUMNS(*)                                | sum(2),6
-            UNPIVOT (FROM middle(1) t(m)) ON COLUMNS(*)                          | m,2.0
-            SELECT count(DISTINCT s) FROM middle(1) s                            | 1
-            SELECT (max(s)).t FROM (SELECT 'a' AS t, * FROM middle(1)) s         | a
+            UNPIVOT (FROM named(1)) ON COLUMNS(*)                                | m,2.0
+            UNPIVOT (SELECT alone(1)) ON COLUMNS(*)                              | alone(1),2.0
+            SELECT stddev(coalesce(*COLUMNS('x'))) FROM v                        | 1.0
+            UNPIVOT (SELECT (SELECT max(i) FROM 't/*.parquet')) ON COLUMNS(*)    | (SELECT max(i) FROM "t/*.parquet"),199
             UNPIVOT (FROM above(0)) ON COLUMNS(*)                                | d,2.0
             UNPIVOT (SELECT "one more"(1)) ON COLUMNS(*)                         | "one more"(1),2
             """)
@@ -377,6 +379,9 @@ class AsReleasedTest {
     @ValueSource(
             strings = {
                 "UNPIVOT (FROM middle(1)) ON COLUMNS(*)",
+                "FROM middle(1) UNION BY NAME SELECT 2 AS \"median((d + 1))\"",
+                "FROM most(1)",
+                "WITH s AS (SELECT stddev(coalesce(*COLUMNS('x'))) FROM v) SELECT to_json(s) FROM s",
                 "SELECT to_json(s) FROM middle(1) s",
                 "SELECT s::VARCHAR AS t FROM middle(1) s",
                 "UNPIVOT (SELECT stddev(coalesce(*COLUMNS('x'))) FROM v) ON COLUMNS(*)"
@@ -387,14 +392,5 @@ class AsReleasedTest {
         assertThatThrownBy(() ->
                         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
                 .hasMessageContaining("give that column an alias");
-    }
-
-    @Test
-    void aColumnWithAMacrosParameterIsMatchedByItsName() {
-        List<String> rows = rows(engine.check(
-                withUnnamedColumns("FROM middle(1) UNION BY NAME SELECT 2 AS \"median((d + 1))\""), InProcess.OPTIONS));
-        ExpectedToFail.because(
-                "it is named after the rewritten formula",
-                () -> assertThat(rows).containsExactly("2.0"));
     }
 }

@@ -254,6 +254,20 @@ class MendsTest {
     }
 
     @Test
+    void aggregatesThatDifferInANestedMonthAreRefusedWithAWayOn(@TempDir Path out) {
+        String query =
+                "SELECT day(max(d + %s)), day(max(d + %s)) FROM (SELECT id, DATE '2027-01-31' + id AS d FROM sales WHERE id = 1)";
+        String twins = pipeline("", query.formatted("[INTERVAL 1 MONTH][id]", "[INTERVAL 30 DAY][id]"));
+        assertThatThrownBy(() -> engine.plan(twins, InProcess.OPTIONS)).hasMessageContaining("with CASE");
+        assertThatThrownBy(() -> reference(twins, out)).hasMessageContaining("with CASE");
+        String advised =
+                query.formatted("CASE id WHEN 1 THEN INTERVAL 1 MONTH END", "CASE id WHEN 1 THEN INTERVAL 30 DAY END");
+        assertThat(rows(engine.check(pipeline("", advised), InProcess.OPTIONS))).isEqualTo("1,3");
+        String unequal = query.formatted("[INTERVAL 1 MONTH][id]", "[INTERVAL 31 DAY][id]");
+        assertThat(rows(engine.check(pipeline("", unequal), InProcess.OPTIONS))).isEqualTo("1,4");
+    }
+
+    @Test
     void aRankIsNotTakenForTheKeyOfItsJoin() {
         String tables = """
                 CREATE TEMP TABLE carriers AS SELECT 700 + id AS carrier FROM 'trips/*.parquet' WHERE id < 3;

@@ -112,7 +112,6 @@ public final class Restrictions {
     }
 
     static void checkPlan(JsonNode plan) {
-        ShownNames.refuseRewritten(plan);
         CutConstants.check(plan);
         for (JsonNode node : Nodes.all(plan)) {
             if (Nodes.type(node).equals("LOGICAL_POSITIONAL_JOIN")) {

@@ -233,6 +233,7 @@ final class StatementBinder {
 
     private void bindMended(Definition written, List<Fragment.Edit> sources, JsonNode plan) {
         Definition definition = releasedCalls.rewritten(withTriedCasts(written, plan), plan, this::binds);
+        mends.requireNames(definition, releasedCalls);
         if (definition.equals(written)) {
             bindAsItIs(written, sources, plan);
             return;

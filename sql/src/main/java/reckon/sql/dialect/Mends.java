@@ -72,7 +72,7 @@ public final class Mends {
 
     /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. A macro's columns keep their names from here on. */
     public Definition parsedWhole(Definition written) {
-        Definition named = written.kind() == Definition.Kind.MACRO ? GeneratedNames.inMacro(written, session) : written;
+        Definition named = GeneratedNames.beforeBinding(written, session);
         Definition parsed = named.withEdits(LostClauses.in(named.body(), session));
         return parsed.withEdits(new OrderedMacros(session, macros, this::define).in(parsed));
     }
@@ -86,7 +86,8 @@ public final class Mends {
     public Definition mended(Definition written, JsonNode writtenPlan) {
         Definition statement = written;
         List<JsonNode> nodes = Nodes.all(writtenPlan);
-        List<Definition> called = calledBy(statement);
+        List<Definition> called = calledBy(statement, macros);
+        NestedIntervals.refuseTwins(textsOf(statement, called), nodes, session);
         for (Mend mend : mends) {
             Query query = new Query(statement, textsOf(statement, called), planner);
             if (mend.mayBeIn(query) && (mend.isAmong(nodes) || mend.hidesIn(query))) {
@@ -102,12 +103,19 @@ public final class Mends {
                 if (mend.isAmong(nodes)) {
                     throw new Refusal(mend.refusal());
                 }
-                called = calledBy(statement);
+                called = calledBy(statement, macros);
             }
         }
         boolean mayBeRenamed = !called.isEmpty() || ReleasedCalls.anyIn(statement.body());
         return HidingMacros.withWrittenNames(
                 mayBeRenamed ? withAliases(statement, writtenPlan) : statement, writtenPlan);
+    }
+
+    /** @param statement as it will run, with its twins if {@link ReleasedCalls} has chosen any */
+    public void requireNames(Definition statement, ReleasedCalls released) {
+        Map<String, Definition> all = new LinkedHashMap<>(macros);
+        all.putAll(released.twins());
+        GeneratedNames.refuseLost(statement, calledBy(statement, all), session);
     }
 
     private Definition withAliases(Definition statement, JsonNode plan) {
@@ -135,7 +143,7 @@ public final class Mends {
     }
 
     /** Also through other macros. */
-    private List<Definition> calledBy(Definition statement) {
+    private static List<Definition> calledBy(Definition statement, Map<String, Definition> macros) {
         Map<String, Definition> called = new LinkedHashMap<>();
         List<Token> tokens = new ArrayList<>(statement.body().tokens());
         for (int index = 0; index < tokens.size() && !macros.isEmpty(); index++) {

@@ -110,6 +110,12 @@ public final class ReleasedCalls {
     /** The macros of the pipeline that have a twin. */
     private final Map<String, Definition> twinned = new HashMap<>();
 
+    private final Map<String, Definition> twins = new HashMap<>();
+
+    Map<String, Definition> twins() {
+        return twins;
+    }
+
     /** @param define defines a macro, or refuses it */
     public void defineWithTwin(Definition macro, Consumer<Definition> define) {
         define.accept(macro);
@@ -119,7 +125,9 @@ public final class ReleasedCalls {
         if (!text.equals(
                 WrittenCasts.editedMacro(written, body -> Fragment.of(body).text()))) {
             try {
-                define.accept(macro.renamed(macro.key() + TWIN, text));
+                Definition twin = macro.renamed(macro.key() + TWIN, text);
+                define.accept(twin);
+                twins.put(twin.key(), twin);
                 twinned.put(macro.key(), macro);
             } catch (Refusal _) {
                 // As with a statement that does not bind once it is rewritten.

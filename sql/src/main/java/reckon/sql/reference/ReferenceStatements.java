@@ -19,7 +19,6 @@ import reckon.sql.Types;
 import reckon.sql.bind.Checks;
 import reckon.sql.bind.Context;
 import reckon.sql.bind.ErrorCalls;
-import reckon.sql.bind.ShownNames;
 import reckon.sql.cast.CastTrial;
 import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.CutConstants;
@@ -135,6 +134,7 @@ final class ReferenceStatements {
                 .map(plan -> releasedCalls.rewritten(
                         mended, plan, form -> plan(form.select(overEmpty(form))).isPresent()))
                 .orElse(mended);
+        mends.requireNames(definition, releasedCalls);
         String overEmpty = overEmpty(definition);
         String query = GeneratedNames.asAliases(Fragment.of(definition.select(overEmpty)), session);
         Optional<JsonNode> plan = plan(query);
@@ -237,7 +237,6 @@ final class ReferenceStatements {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "DuckDB alone would be wrong, so the reference run refuses " + form);
         });
-        ShownNames.refuseRewritten(plan);
         CutConstants.check(plan);
         compared.guard(plan, query);
         String guarded = WrittenCasts.guarded(empty, query, 0);

@@ -46,6 +46,14 @@ public record FileReads(Session session) {
         }
     }
 
+    /** Without the parser, a file's name can be a mere text. */
+    static boolean mayBeIn(Fragment sql) {
+        return sql.tokens().stream().anyMatch(token -> token.is("from"))
+                && sql.tokens().stream()
+                        .anyMatch(token -> FUNCTIONS.containsKey(token.name())
+                                || FILE_NAME.matcher(token.text()).matches());
+    }
+
     /** In the order written, calls first. */
     public List<FileRead> in(Definition definition) {
         Fragment body = definition.body();

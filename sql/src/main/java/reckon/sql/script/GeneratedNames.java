@@ -4,17 +4,23 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
 import reckon.sql.Sql;
+import reckon.sql.dialect.BuiltIns;
 import tools.jackson.databind.JsonNode;
 
 /**
  * DuckDB names a column without an alias after its formula, so a rewrite would rename it. An outer query can see that name,
- * as in {@code UNPIVOT}, {@code UNION BY NAME} or {@code to_json}. So it becomes an alias first.
+ * as in {@code UNPIVOT}, {@code UNION BY NAME} or {@code to_json}. So it becomes an alias first. Only DuckDB can name a formula with a macro's
+ * parameter or {@code *COLUMNS}, so such a column is refused if it is rewritten.
  *
  * <pre>FROM (SELECT stddev(x) FROM t)  =>  FROM (SELECT stddev(x) AS "stddev(x)" FROM t)</pre>
  */
@@ -22,6 +28,10 @@ public final class GeneratedNames {
     private static final String[] AFTER_COLUMNS =
             "from where group having window qualify using order limit offset fetch union except intersect".split(" ");
     private static final String SELECT = "SELECT ";
+    private static final String[] BEFORE_TABLES = "as materialized union except intersect name )".split(" ");
+
+    /** Each function that a rewrite calls has a space in its name. These are made of the user's macros. */
+    private static final Pattern COPY_OF_A_MACRO = Pattern.compile("own .*|.* as released|.* in order \\d+");
 
     private final Fragment sql;
     private final Session session;
@@ -29,38 +39,120 @@ public final class GeneratedNames {
     /** DuckDB names a column with one of these after the argument of each call. */
     private final Set<String> parameters;
 
+    /** The others are left as they are. */
+    private final Predicate<Fragment> chosen;
+
     private final List<Fragment.Edit> edits = new ArrayList<>();
 
     /** The tokens of columns that DuckDB names only as it binds them. An alias in one would show in that name. */
     private final BitSet untouched = new BitSet();
 
-    private GeneratedNames(Fragment sql, Session session, Set<String> parameters) {
+    /** The first tokens of those among them whose names spell their formulas. */
+    private final List<Integer> unnamed = new ArrayList<>();
+
+    private GeneratedNames(Fragment sql, Session session, Set<String> parameters, Predicate<Fragment> chosen) {
         this.sql = sql;
         this.session = session;
         this.parameters = parameters;
+        this.chosen = chosen;
     }
 
-    public static Definition inMacro(Definition macro, Session session) {
-        Fragment written = Fragment.of(macro.body().text());
+    /** Names all columns of a macro, and those of a statement that read a file, for which a table will stand in. */
+    public static Definition beforeBinding(Definition written, Session session) {
+        if (written.kind() != Definition.Kind.MACRO) {
+            return written.withEdits(
+                    new GeneratedNames(written.body(), session, Set.of(), FileReads::mayBeIn).aliases());
+        }
+        Fragment macro = Fragment.of(written.body().text());
         List<Fragment.Edit> edits = new ArrayList<>();
-        for (MacroBody body : MacroBody.allIn(written, 0)) {
-            Set<String> parameters = written.items(body.parameters()).stream()
-                    .map(parameter -> parameter.at(0).name())
-                    .collect(Collectors.toSet());
-            int first = written.closing(body.parameters()) + (body.isTable() ? 3 : 2);
-            int end = (int) written.tokens().stream()
-                    .filter(token -> token.start() < body.end())
-                    .count();
-            new GeneratedNames(written.slice(first, end), session, parameters)
+        for (MacroBody body : MacroBody.allIn(macro, 0)) {
+            int first = firstOf(macro, body);
+            inMacro(macro, body, session, _ -> true)
                     .aliases()
                     .forEach(edit -> edits.add(
                             new Fragment.Edit(first + edit.first(), first + edit.last(), edit.replacement())));
         }
-        return macro.withEdits(edits);
+        return written.withEdits(edits);
+    }
+
+    private static int firstOf(Fragment macro, MacroBody body) {
+        return macro.closing(body.parameters()) + (body.isTable() ? 3 : 2);
+    }
+
+    private static GeneratedNames inMacro(Fragment macro, MacroBody body, Session session, Predicate<Fragment> chosen) {
+        Set<String> parameters = macro.items(body.parameters()).stream()
+                .map(parameter -> parameter.at(0).name())
+                .collect(Collectors.toSet());
+        int end = (int) macro.tokens().stream()
+                .filter(token -> token.start() < body.end())
+                .count();
+        return new GeneratedNames(macro.slice(firstOf(macro, body), end), session, parameters, chosen);
     }
 
     public static String asAliases(Fragment sql, Session session) {
-        return sql.text(new GeneratedNames(sql, session, Set.of()).aliases());
+        return sql.text(new GeneratedNames(sql, session, Set.of(), _ -> true).aliases());
+    }
+
+    /** @param macros all that the statement calls, and like it after the last rewrite */
+    public static void refuseLost(Definition statement, List<Definition> macros, Session session) {
+        Fragment query = statement.body();
+        GeneratedNames own = new GeneratedNames(query, session, Set.of(), GeneratedNames::isRewritten);
+        // A rewritten statement has a list of its columns' names, which comes too late for UNION BY NAME.
+        boolean isListed = !statement.columns().isEmpty()
+                && !query.at(query.next(0, "name")).is("name");
+        own.refuseUnnamed(column -> own.opening(column) < 0 ? isListed : own.isValue(column, false), "the statement");
+        for (Definition macro : macros) {
+            Fragment text = Fragment.of(macro.body().text());
+            for (MacroBody body : MacroBody.allIn(text, 0)) {
+                GeneratedNames names = inMacro(text, body, session, GeneratedNames::isRewritten);
+                names.refuseUnnamed(
+                        column -> names.isValue(column, !body.isTable()), "the macro at line " + macro.line());
+            }
+        }
+    }
+
+    private void refuseUnnamed(IntPredicate needsNoName, String place) {
+        var _ = aliases();
+        if (!unnamed.stream().allMatch(needsNoName::test)) {
+            throw new Refusal("Reckon rewrites the formula of a column of " + place
+                    + ", and cannot keep its name since it has a parameter or *COLUMNS; give that column an alias");
+        }
+    }
+
+    private static boolean isRewritten(Fragment column) {
+        return FileReads.mayBeIn(column)
+                || IntStream.range(0, column.size())
+                        .mapToObj(column::callAt)
+                        .anyMatch(function -> function.contains(" ")
+                                && (COPY_OF_A_MACRO.matcher(function).matches() || BuiltIns.givesValue(function)));
+    }
+
+    /**
+     * Whether this token's query is a subquery inside a formula, whose columns' names nothing sees.
+     *
+     * @param isFormula whether the whole text is one
+     */
+    private boolean isValue(int token, boolean isFormula) {
+        int bracket = opening(token);
+        while (bracket > 0 && sql.at(bracket - 1).is("(")) {
+            bracket--;
+        }
+        return bracket <= 0
+                ? isFormula
+                : !HidingMacros.startsTable(sql, bracket)
+                        && Stream.of(BEFORE_TABLES).noneMatch(sql.at(bracket - 1)::is);
+    }
+
+    /** The bracket around this token, or -1. */
+    private int opening(int token) {
+        int index = token - 1;
+        for (int depth = 0; index >= 0; index--) {
+            depth += sql.at(index).nesting();
+            if (depth > 0) {
+                break;
+            }
+        }
+        return index;
     }
 
     private List<Fragment.Edit> aliases() {
@@ -130,7 +222,7 @@ public final class GeneratedNames {
         for (Fragment column : sql.items(first, end)) {
             boolean hasCallOrCast = column.tokens().stream().anyMatch(token -> token.is("(") || token.is(":"));
             try {
-                if (hasCallOrCast && !column.at(column.size() - 2).is("as")) {
+                if (hasCallOrCast && !column.at(column.size() - 2).is("as") && chosen.test(column)) {
                     addAlias(SELECT + column.text() + " " + windows, start, start + column.size() - 1);
                 }
             } catch (Refusal _) {
@@ -148,6 +240,11 @@ public final class GeneratedNames {
         }
         if (hasOwnStar(formula) || Lexer.tokens(query).stream().map(Token::name).anyMatch(parameters::contains)) {
             untouched.set(first, last);
+            if (!hasOwnStar(formula)
+                    || Nodes.all(formula).stream()
+                            .anyMatch(node -> Nodes.type(node).equals("OPERATOR_UNPACK"))) {
+                unnamed.add(first);
+            }
             return;
         }
         String spelt = session.evaluate(

@@ -172,7 +172,7 @@ public final class HidingMacros {
                         && (before.kind() == Token.Kind.QUOTED_NAME || !BuiltIns.isKeyword(before.name())));
     }
 
-    private static boolean startsTable(Fragment sql, int first) {
+    static boolean startsTable(Fragment sql, int first) {
         int before = sql.startOfName(first) - 1;
         if (sql.at(before).is("(")) {
             return !sql.callAt(before - 1).endsWith("pivot") && startsTable(sql, before);
