@@ -64,11 +64,10 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
             if (kept.containsAll(trial.keys())) {
                 return query.statement().body().text();
             }
-            if (!kept.addAll(
-                    query.planWith(marked).map(ExactFormulas::inexactIn).orElseGet(() -> unbound(query, sql, kept)))) {
-                String text = new ExactCalls(key -> !kept.contains(key), false).text(sql);
-                return query.planWith(text).isPresent()
-                        ? text
+            Optional<JsonNode> plan = query.planWith(marked);
+            if (!kept.addAll(plan.map(ExactFormulas::inexactIn).orElseGet(() -> unbound(query, sql, kept)))) {
+                return plan.isPresent()
+                        ? new ExactCalls(key -> !kept.contains(key), false).text(sql)
                         : query.statement().body().text();
             }
         }

@@ -18,8 +18,8 @@ public final class ReleasedFunctions {
     private static final String DATE_TRUNC =
             "(part, x) AS system.main.date_trunc(part, system.main.replace_type(x, NULL::DATE, NULL::TIMESTAMP))";
 
-    /** By the binary value of 0.001, as 2.0 has it, 1 leaves nearly that much over. */
-    private static final String FMOD = "(x, y) AS x - y * system.main.floor(x / y)";
+    /** By the binary value of 0.001, as 2.0 has it, 1 leaves nearly that much over. With floor it could be negative. */
+    private static final String FMOD = "(x, y) AS x - y * \"binary floor\"(x / y)";
 
     public static final List<String> MACROS = Lists.join(
             Lists.join(ReleasedArguments.MACROS, OffsetChanges.MACROS),

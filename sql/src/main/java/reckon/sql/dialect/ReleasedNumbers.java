@@ -38,6 +38,8 @@ public final class ReleasedNumbers {
             rounding("ceil", Rounding.CEIL, DOUBLE),
             rounding("ceiling", Rounding.CEIL, DOUBLE),
             rounding("floor", Rounding.FLOOR, DOUBLE),
+            new NumberOverload("binary floor", List.of(DOUBLE), (x, _) -> Math.floor(x)),
+            new NumberOverload("binary floor", List.of(FLOAT), (x, _) -> Math.floor(x)),
             new NumberOverload(
                     "sqrt",
                     List.of(DOUBLE),

@@ -24,10 +24,16 @@ import tools.jackson.databind.node.ObjectNode;
  * alias's name.
  */
 final class WrittenOut {
+    /** The characters of all the texts that are made on trust. A wrong guess at an overload could go on for ever. */
+    private static final int MOST_UNJUDGED = 50_000_000;
+
     private final Mends.Query query;
     private final Map<String, Definition> macros;
     private Optional<JsonNode> plan = Optional.empty();
     private Fragment sql;
+
+    /** What is left of those characters, or -1 while each edit is judged. */
+    private int unjudged;
 
     private record Alias(String name, Fragment formula, Fragment item) {}
 
@@ -39,25 +45,41 @@ final class WrittenOut {
 
     static Fragment of(Mends.Query query, Map<String, Definition> macros) {
         WrittenOut statement = new WrittenOut(query, macros);
-        statement.writeOutMacros();
-        for (int index = 0; index < statement.sql.size(); index++) {
-            if (Operand.isKeyword(statement.sql, index, "select")) {
-                statement.writeOutAliases(index);
-            }
-        }
+        statement.atOnceOrInTurn(statement::writeOutMacros);
+        statement.atOnceOrInTurn(statement::writeOutAliases);
         return statement.sql;
     }
 
-    /** Makes all the edits if they keep the plan. */
+    /** Binding once for each edit would take long where there are hundreds. */
+    private void atOnceOrInTurn(Runnable editing) {
+        Fragment before = sql;
+        unjudged = MOST_UNJUDGED;
+        editing.run();
+        if (unjudged < MOST_UNJUDGED && (unjudged == 0 || !keepsPlan(sql.text()))) {
+            sql = before;
+            unjudged = -1;
+            editing.run();
+        }
+    }
+
+    /** Makes all the edits or none. */
     private boolean tries(List<Fragment.Edit> edits) {
         if (edits.isEmpty()) {
             return true;
         }
-        plan = plan.or(() -> planOf(sql.text()));
         String text = sql.text(edits);
-        boolean isSame = plan.isPresent() && plan.equals(planOf(text));
-        sql = isSame ? Fragment.of(text) : sql;
-        return isSame;
+        if (unjudged > 0) {
+            unjudged = Math.max(0, unjudged - text.length());
+        } else if (unjudged == 0 || !keepsPlan(text)) {
+            return false;
+        }
+        sql = Fragment.of(text);
+        return true;
+    }
+
+    private boolean keepsPlan(String text) {
+        plan = plan.or(() -> planOf(query.statement().body().text()));
+        return plan.isPresent() && plan.equals(planOf(text));
     }
 
     private Optional<JsonNode> planOf(String text) {
@@ -148,6 +170,14 @@ final class WrittenOut {
                 && !(sql.at(index - 1).is(":") && sql.at(index - 2).is(":"))
                 && sql.callAt(index).isEmpty()
                 && (!sql.at(index + 1).is(":") || sql.at(index + 2).is(":"));
+    }
+
+    private void writeOutAliases() {
+        for (int index = 0; index < sql.size(); index++) {
+            if (Operand.isKeyword(sql, index, "select")) {
+                writeOutAliases(index);
+            }
+        }
     }
 
     /** The last comes first, since its formula may use the earlier ones. */

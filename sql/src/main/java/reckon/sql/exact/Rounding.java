@@ -37,7 +37,7 @@ public enum Rounding {
         if (Double.isFinite(rounded)) {
             return rounded;
         }
-        return digits < 0 && (this != TRUNC || Double.isFinite(value)) ? 0 : value;
+        return digits < 0 && this != TRUNC ? 0 : value;
     }
 
     /** The rounded value as a whole number of its last digit's units. */
