@@ -40,6 +40,7 @@ import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
@@ -254,11 +255,10 @@ class KnownInputIssuesTest {
 
     /** @param option a name and its value, if any */
     private static SourceSpec spec(String glob, String... option) {
-        return new SourceSpec(
-                glob.contains(".csv") ? SourceSpec.Format.CSV : SourceSpec.Format.PARQUET,
+        return new SourceSpec.Files(
+                glob.contains(".csv") ? Format.CSV : Format.PARQUET,
                 List.of(glob),
-                new TreeMap<>(option.length == 0 ? Map.<String, String>of() : Map.of(option[0], option[1])),
-                false);
+                new TreeMap<>(option.length == 0 ? Map.<String, String>of() : Map.of(option[0], option[1])));
     }
 
     private Source pin(String glob, String... option) {

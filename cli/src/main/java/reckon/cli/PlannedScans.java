@@ -58,7 +58,7 @@ record PlannedScans(Set<String> names, Expr filter, Predicate<Source.PinnedFile>
     private static Predicate<Source.PinnedFile> opened(SourceSpec spec, StagePlan plan) {
         List<Source> sources =
                 Lists.filter(plan.sources(), source -> source.spec().equals(spec));
-        if (!spec.published() || spec.readsClaims() || sources.isEmpty()) {
+        if (!spec.published() || spec instanceof SourceSpec.Claimed || sources.isEmpty()) {
             return _ -> true;
         }
         Set<String> paths = sources.stream()

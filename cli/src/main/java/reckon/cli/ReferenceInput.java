@@ -33,6 +33,7 @@ import reckon.input.site.LocalSite;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Expr;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
@@ -170,7 +171,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
 
     /** Whether it is Parquet in which DuckDB finds the source's columns and types, and nothing that it may misread or refuse. */
     private boolean isPlain(Source source, String files, String direct) {
-        if (source.spec().format() != SourceSpec.Format.PARQUET
+        if (source.spec().format() != Format.PARQUET
                 || source.spec().published()
                 || !source.spec().options().keySet().stream().allMatch("columns"::equals)
                 || source.files().stream().anyMatch(file -> file.path().contains("="))
@@ -212,7 +213,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             Source source, List<Column> all, List<Column> read, Expr filter, Predicate<Source.PinnedFile> opens) {
         List<String> files = Parallel.map(
                 IntStream.range(0, source.files().size())
-                        .filter(file -> !source.spec().isTable()
+                        .filter(file -> !(source.spec() instanceof SourceSpec.Table)
                                 || source.files().get(file).pieces() > 0)
                         .filter(file -> opens.test(source.files().get(file)))
                         .boxed()

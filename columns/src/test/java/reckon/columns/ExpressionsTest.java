@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +22,7 @@ import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Source;
@@ -161,7 +161,7 @@ class ExpressionsTest {
                             "test.sql",
                             "CREATE TABLE o AS SELECT " + sql + " AS v, * FROM 'rows.parquet'",
                             new BindSettings(Map.of(), Instant.EPOCH, "UTC"),
-                            spec -> new Source(spec, fields, List.of(), new TreeMap<>()))
+                            spec -> new Source(spec, fields, List.of(), Pinning.NONE))
                     .steps()
                     .stream()
                     .flatMap(step -> step.body().operators())

@@ -12,6 +12,7 @@ import reckon.input.scan.Scanner;
 import reckon.operators.Numbering;
 import reckon.plan.Fold;
 import reckon.plan.Rel;
+import reckon.plan.SourceSpec;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 
@@ -133,11 +134,8 @@ final class Task implements AutoCloseable {
     TaskReport report(List<TaskReport.Sent> sent) {
         return new TaskReport(
                 scanners.entrySet().stream()
-                        .filter(scan -> !attempt.plan()
-                                .sources()
-                                .get(scan.getValue())
-                                .spec()
-                                .readsClaims())
+                        .filter(scan ->
+                                !(attempt.plan().sources().get(scan.getValue()).spec() instanceof SourceSpec.Claimed))
                         .mapToLong(scan -> scan.getKey().inputRows())
                         .sum(),
                 List.copyOf(sent),

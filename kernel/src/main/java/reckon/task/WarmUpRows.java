@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import reckon.duck.Database;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
+import reckon.plan.Format;
 import reckon.plan.RunSettings;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -49,7 +50,7 @@ final class WarmUpRows {
                 List.of());
         try (LocalSite site = LocalSite.ofMadeUpFiles();
                 Catalog catalog = Catalog.shared(site, settings.input(), settings.warehouse())) {
-            return catalog.pin(new SourceSpec(SourceSpec.Format.PARQUET, List.of(file), new TreeMap<>(), false));
+            return catalog.pin(new SourceSpec.Files(Format.PARQUET, List.of(file), new TreeMap<>()));
         }
     }
 }

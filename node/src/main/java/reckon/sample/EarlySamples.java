@@ -44,7 +44,7 @@ public final class EarlySamples<T> implements AutoCloseable {
                     new Guess(source.spec(), named, source.files().size()),
                     _ -> Parallel.start(
                             "sample",
-                            () -> sample.apply(new Source(source.spec(), named, source.files(), source.dialect()))));
+                            () -> sample.apply(new Source(source.spec(), named, source.files(), source.pinning()))));
         }
         return source;
     }

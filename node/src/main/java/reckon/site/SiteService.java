@@ -15,7 +15,6 @@ import reckon.net.Transport;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
-import reckon.plan.SourceSpec;
 
 /** A worker's answers about the input that it can read. */
 public final class SiteService {
@@ -69,7 +68,7 @@ public final class SiteService {
                                 request -> siteFor(ask.warehouse()).survey(request, onFile))));
         try {
             ask.requests().stream()
-                    .filter(request -> request.spec().format() == SourceSpec.Format.CSV)
+                    .filter(request -> !request.spec().format().isColumnar())
                     .limit(1)
                     .forEach(first -> siteFor(ask.warehouse()).prepareSamples(first.root()));
         } catch (RuntimeException e) {

@@ -10,7 +10,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Format;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -59,11 +61,11 @@ class EarlySamplesTest {
 
     private static Source source(String... fields) {
         return new Source(
-                new SourceSpec(SourceSpec.Format.PARQUET, List.of("f.parquet"), new TreeMap<>(), false),
+                new SourceSpec.Files(Format.PARQUET, List.of("f.parquet"), new TreeMap<>()),
                 Stream.of(fields)
                         .map(name -> new Source.Field(name, Type.BIGINT, 0))
                         .toList(),
                 List.of(),
-                new TreeMap<>());
+                Pinning.NONE);
     }
 }

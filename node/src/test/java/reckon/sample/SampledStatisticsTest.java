@@ -18,6 +18,8 @@ import reckon.input.site.InputSite;
 import reckon.input.store.Scratch;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
@@ -68,12 +70,12 @@ class SampledStatisticsTest {
 
     private static Source source(long rows) {
         return new Source(
-                new SourceSpec(SourceSpec.Format.PARQUET, List.of("*.parquet"), new TreeMap<>(), false),
+                new SourceSpec.Files(Format.PARQUET, List.of("*.parquet"), new TreeMap<>()),
                 SCAN.columns().stream()
                         .map(column -> new Source.Field(column.name(), column.type(), rows))
                         .toList(),
                 List.of(new Source.PinnedFile("all.parquet", rows, "", rows, 8, List.of())),
-                new TreeMap<>());
+                Pinning.NONE);
     }
 
     @AfterAll

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import reckon.input.site.InputSite.SurveyRequest;
+import reckon.plan.Format;
 import reckon.plan.SourceSpec;
 
 class RemoteSitesTest {
@@ -21,8 +22,7 @@ class RemoteSitesTest {
         List<SiteMessage> sent = new ArrayList<>();
         RemoteSites sites =
                 new RemoteSites((_, message) -> sent.add(message), "", Duration.ofSeconds(1), clockNanos::get);
-        var request = new SurveyRequest(
-                "/in", new SourceSpec(SourceSpec.Format.PARQUET, List.of("*"), new TreeMap<>(), false));
+        var request = new SurveyRequest("/in", new SourceSpec.Files(Format.PARQUET, List.of("*"), new TreeMap<>()));
         var advancing = sites.at("a", _ -> true).survey(List.of(request));
         var stuck = sites.at("b", _ -> true).survey(List.of(request));
         for (int sign = 0; sign < 40; sign++) {

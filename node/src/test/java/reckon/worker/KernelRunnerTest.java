@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.input.store.InputRoots;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.Rel;
 import reckon.plan.RunSettings;
 import reckon.plan.Source;
@@ -51,10 +53,10 @@ class KernelRunnerTest {
     @Test
     void aScanReadsOnlyUnderItsOwnWorkersRoots(@TempDir Path dir) {
         var source = new Source(
-                new SourceSpec(SourceSpec.Format.PARQUET, List.of("a.parquet"), new TreeMap<>(), false),
+                new SourceSpec.Files(Format.PARQUET, List.of("a.parquet"), new TreeMap<>()),
                 List.of(),
                 List.of(new Source.PinnedFile("a.parquet", 1, "", 1, 1, List.of())),
-                new TreeMap<>());
+                Pinning.NONE);
         var scan = new Stage.Step("scan", new Rel.Scan(0, List.of()), List.of());
         var stage = new Stage(0, "scan", 1, List.of(List.of(new Split(0, 0, 1))), List.of(scan), 0);
         var work = new Work(

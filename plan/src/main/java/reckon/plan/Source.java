@@ -2,18 +2,13 @@ package reckon.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pinned files behind one {@link SourceSpec}, sorted by path, and the columns that they share.
- *
- * @param dialect how the files are read, as settled at admission; only the storage module looks inside, but for {@code Claims.couldMatch}
  */
-public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, SortedMap<String, String> dialect) {
-    /** The key of {@link #dialect} that is there if {@link #guessesIntegers}. */
-    public static final String GUESSED_INTEGERS = "guessed integers";
+public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
 
     /**
      * @param bytes the column's stored size over all files; an estimate for CSV
@@ -51,6 +46,10 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
         }
     }
 
+    public Source with(Pinning other) {
+        return new Source(spec, fields, files, other);
+    }
+
     /** A column for each field, whose id is the field's position. */
     public List<Column> columns() {
         return IntStream.range(0, fields.size())
@@ -61,7 +60,7 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
 
     /** Whether a column is an integer only because tonight's values are, and so may hold codes such as 012. */
     public boolean guessesIntegers() {
-        return dialect.containsKey(GUESSED_INTEGERS);
+        return pinning.guessesIntegers();
     }
 
     public long storedBytes(String fieldName) {

@@ -52,7 +52,7 @@ public record Work(StagePlan plan, RunSettings settings) {
         List<Source> sources = IntStream.range(0, plan.sources().size())
                 .mapToObj(index -> {
                     Source source = plan.sources().get(index);
-                    return new Source(source.spec(), source.fields(), files.apply(index), source.dialect());
+                    return new Source(source.spec(), source.fields(), files.apply(index), source.pinning());
                 })
                 .toList();
         List<Stage> stages = plan.stages().stream()

@@ -7,6 +7,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.RunSettings;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -24,9 +26,9 @@ class WorkTest {
         List<List<Split>> splits = IntStream.range(0, count)
                 .mapToObj(file -> List.of(new Split(file, 0, 1), new Split(count - 1 - file, 1, 2)))
                 .toList();
-        SourceSpec spec = new SourceSpec(SourceSpec.Format.CSV, List.of("*.csv"), new TreeMap<>(), false);
+        SourceSpec spec = new SourceSpec.Files(Format.CSV, List.of("*.csv"), new TreeMap<>());
         StagePlan plan = new StagePlan(
-                List.of(new Source(spec, List.of(), files, new TreeMap<>())),
+                List.of(new Source(spec, List.of(), files, Pinning.NONE)),
                 List.of(
                         new Stage(0, "scan", count, splits, List.of(), 1),
                         new Stage(1, "rest", 1, List.of(), List.of(), 1)),

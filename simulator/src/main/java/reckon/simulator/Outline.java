@@ -132,6 +132,6 @@ final class Outline {
                         .map(file -> new Source.PinnedFile(
                                 file.path(), file.bytes(), "", file.rows(), file.pieces(), List.of()))
                         .toList(),
-                source.dialect());
+                source.pinning());
     }
 }

@@ -7,7 +7,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import reckon.plan.Edge;
+import reckon.plan.Format;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -62,8 +64,8 @@ final class PlanBuilder {
                 .mapToObj(file -> new Source.PinnedFile(
                         "f" + file, 1, "", 1, 1, Lists.filter(holders(file, machines, copies), isSurveyed)))
                 .toList();
-        var spec = new SourceSpec(SourceSpec.Format.PARQUET, List.of(), new TreeMap<>(), false);
-        sources.add(new Source(spec, List.of(), files, new TreeMap<>()));
+        var spec = new SourceSpec.Files(Format.PARQUET, List.of(), new TreeMap<>());
+        sources.add(new Source(spec, List.of(), files, Pinning.NONE));
         List<List<Split>> splits = IntStream.range(0, tasks)
                 .mapToObj(file -> List.of(new Split(file, 0, 1)))
                 .toList();

@@ -13,8 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
@@ -109,11 +111,12 @@ class IndexTest {
                 "CREATE TABLE t AS FROM range(9) r(k) ANTI JOIN claimed('i') USING (k); CREATE UNIQUE INDEX i ON t (k)",
                 new BindSettings(Map.of(), Instant.EPOCH, "UTC", histories),
                 spec -> new Source(
-                        spec, fields, List.of(new Source.PinnedFile("keys", 1, "", 1, 1, List.of())), new TreeMap<>()));
+                        spec, fields, List.of(new Source.PinnedFile("keys", 1, "", 1, 1, List.of())), Pinning.NONE));
 
         assertThat(pipeline.sources())
                 .singleElement()
-                .satisfies(source -> assertThat(source.spec().readsClaims()).isTrue());
+                .satisfies(source ->
+                        assertThat(source.spec() instanceof SourceSpec.Claimed).isTrue());
     }
 
     @Test

@@ -9,12 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Format;
 import reckon.plan.Json;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
@@ -155,7 +156,7 @@ public final class Workbench implements AutoCloseable {
     }
 
     private String read(SourceSpec spec) {
-        return (spec.format() == SourceSpec.Format.CSV ? "read_csv(" : "read_parquet(")
+        return (spec.format() == Format.CSV ? "read_csv(" : "read_parquet(")
                 + Sql.list(
                         spec.globs().stream().map(glob -> folder + "/" + glob).toList())
                 + spec.options().entrySet().stream()
@@ -169,7 +170,7 @@ public final class Workbench implements AutoCloseable {
         List<Source.Field> fields = IntStream.range(0, names.size())
                 .mapToObj(i -> new Source.Field(names.get(i), Types.parse(stock.connection(), types.get(i)), 0))
                 .toList();
-        return new Source(spec, fields, List.of(), new TreeMap<>());
+        return new Source(spec, fields, List.of(), Pinning.NONE);
     }
 
     public static List<Rel> operators(Pipeline pipeline) {

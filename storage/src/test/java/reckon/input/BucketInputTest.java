@@ -46,6 +46,7 @@ import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.input.store.StoreRefusal;
 import reckon.parquet.ByteRange;
+import reckon.plan.Format;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -131,7 +132,7 @@ class BucketInputTest extends InputFixture {
         }
         try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
             s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
-            assertThat(pin(new SourceSpec(SourceSpec.Format.PARQUET, globs, new TreeMap<>(), false))
+            assertThat(pin(new SourceSpec.Files(Format.PARQUET, globs, new TreeMap<>()))
                             .files())
                     .hasSize(20);
             // A request that is slow is repeated.
@@ -185,8 +186,7 @@ class BucketInputTest extends InputFixture {
         s3.upload(file, data.resolve("lost.parquet"));
         OutputFile won = new OutputFile("lines", data.resolve("won.parquet").toString(), 1, Files.size(file));
         published = List.of(new PublishedFile("monday", "monday/lines/part-00000.parquet", won));
-        SourceSpec spec =
-                new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/lines/*.parquet"), new TreeMap<>(), true);
+        SourceSpec spec = SourceSpec.inWarehouse(List.of("*/lines/*.parquet"), new TreeMap<>());
         try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
             s3 = new S3Store(LocalS3.shared().settings(Duration.ofSeconds(30), proxy.endpoint()));
             assertThat(scan(pin(spec))).containsExactly("7");

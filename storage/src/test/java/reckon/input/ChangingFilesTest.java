@@ -62,7 +62,7 @@ class ChangingFilesTest extends InputFixture {
         assertFails(UNREADABLE, () -> input.scan(source), "a." + format + " is missing");
         Source.PinnedFile one = source.files().getFirst();
         one = new Source.PinnedFile(one.path(), one.bytes(), one.fingerprint(), 1, 1, List.of("m1", "m2"));
-        Source copied = new Source(source.spec(), source.fields(), List.of(one), source.dialect());
+        Source copied = new Source(source.spec(), source.fields(), List.of(one), source.pinning());
         assertFails(UNREADABLE, () -> input.scan(copied), "a." + format + " is missing");
     }
 
@@ -109,11 +109,8 @@ class ChangingFilesTest extends InputFixture {
 
     @Test
     void aWarehouseThatCannotBeExaminedIsNotTakenForAnEmptyOne() throws Exception {
-        SourceSpec billed = new SourceSpec(
-                SourceSpec.Format.PARQUET,
-                List.of("monday/lines/*.parquet"),
-                new TreeMap<>(Map.of("columns", "{id: 'BIGINT'}")),
-                true);
+        SourceSpec billed = SourceSpec.inWarehouse(
+                List.of("monday/lines/*.parquet"), new TreeMap<>(Map.of("columns", "{id: 'BIGINT'}")));
         var file = new PublishedFile(
                 "monday", "monday/lines/0.parquet", new OutputFile("lines", "monday/lines/0.parquet", 1, 1));
         Files.createSymbolicLink(input.root.resolve("monday"), input.root.resolve("monday"));

@@ -284,7 +284,7 @@ class CsvChecksTest extends InputFixture {
         List<String> options = new ArrayList<>(List.of("columns", COLUMNS, "store_rejects", "true"));
         options.addAll(List.of(given));
         Input.assertSameRows(input.scan(input.pin("a.csv", options.toArray(String[]::new))), rows);
-        options.addAll(List.of(SourceSpec.REJECTS, "true"));
+        options.addAll(List.of(SourceSpec.Rejects.OPTION, "true"));
         Source rejects = input.pin("a.csv", options.toArray(String[]::new));
         assertThat(input.scan(rejects, "line")).as("seed %d", seed).isEqualTo(badLines);
     }

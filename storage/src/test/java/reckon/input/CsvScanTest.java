@@ -279,7 +279,7 @@ class CsvScanTest extends InputFixture {
         for (int pieces : new int[] {2, 3, 7, 50, text.length() - 1, text.length() * 2}) {
             Source.PinnedFile file = whole.files().getFirst();
             file = new Source.PinnedFile(file.path(), file.bytes(), file.fingerprint(), file.rows(), pieces, List.of());
-            assertThat(input.scan(new Source(whole.spec(), whole.fields(), List.of(file), whole.dialect())))
+            assertThat(input.scan(new Source(whole.spec(), whole.fields(), List.of(file), whole.pinning())))
                     .isEqualTo(rows);
         }
     }

@@ -20,9 +20,9 @@ import reckon.input.store.FolderStore;
 import reckon.input.store.Glob;
 import reckon.input.store.Store;
 import reckon.plan.Expr;
+import reckon.plan.Format;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
@@ -50,7 +50,7 @@ class FoldersTest extends InputFixture {
 
     private static List<String> list(Store store, Format format, String glob) {
         return store
-                .list(Glob.allOf(new SourceSpec(format, List.of(glob), new TreeMap<>(), false)), foreign -> {
+                .list(Glob.allOf(new SourceSpec.Files(format, List.of(glob), new TreeMap<>())), foreign -> {
                     throw foreign.on("");
                 })
                 .stream()

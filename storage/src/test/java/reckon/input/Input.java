@@ -23,6 +23,7 @@ import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
 import reckon.input.store.Scratch;
 import reckon.plan.Column;
+import reckon.plan.Format;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Source;
@@ -49,8 +50,8 @@ public final class Input implements AutoCloseable {
         for (int i = 0; i < options.length; i += 2) {
             named.put(options[i], options[i + 1]);
         }
-        SourceSpec.Format format = glob.contains(".csv") ? SourceSpec.Format.CSV : SourceSpec.Format.PARQUET;
-        return new SourceSpec(format, List.of(glob), named, false);
+        Format format = glob.contains(".csv") ? Format.CSV : Format.PARQUET;
+        return SourceSpec.inInput(format, List.of(glob), named);
     }
 
     public Path write(String path, byte[] content) throws IOException {

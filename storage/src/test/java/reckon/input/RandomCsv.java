@@ -93,7 +93,7 @@ final class RandomCsv {
                 .mapToObj(pins::get)
                 .map(this::cut)
                 .toList();
-        Source cut = new Source(source.spec(), source.fields(), files, source.dialect());
+        Source cut = new Source(source.spec(), source.fields(), files, source.pinning());
         assertThat(cut.fields()).extracting(Source.Field::name).containsExactlyInAnyOrderElementsOf(names);
         return input.scan(
                 cut,

@@ -130,7 +130,7 @@ final class Engine implements AutoCloseable {
                                 file.pieces(),
                                 file.holders()))
                         .toList(),
-                source.dialect());
+                source.pinning());
     }
 
     @Override

@@ -18,6 +18,7 @@ import reckon.input.catalog.InputFiles;
 import reckon.input.site.LocalSite;
 import reckon.input.store.BucketStore;
 import reckon.parquet.Checksums;
+import reckon.plan.Format;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.night.InputRecord;
@@ -45,8 +46,7 @@ class UnseenChangesTest {
         s3.upload(OLD_FILE, night.resolve("a.parquet"));
         try (LocalSite bucket = new LocalSite((address, _) -> new BucketStore(s3, address, false));
                 Catalog catalog = Catalog.shared(bucket, night.toString(), "")) {
-            Source now = catalog.pin(
-                    new SourceSpec(SourceSpec.Format.PARQUET, List.of("a.parquet"), new TreeMap<>(), false));
+            Source now = catalog.pin(new SourceSpec.Files(Format.PARQUET, List.of("a.parquet"), new TreeMap<>()));
             Function<String, Optional<InputFiles.Difference>> differenceFrom = etag -> new InputFiles(
                             night.toString(), bucket, new TreeMap<>())
                     .differenceFrom(

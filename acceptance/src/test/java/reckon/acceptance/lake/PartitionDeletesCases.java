@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.lake.LakeTest.LAKE;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -39,15 +38,9 @@ abstract class PartitionDeletesCases {
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, LAKE.tables().toString(), "")) {
             catalog.readTablesWith(new IcebergTables(Optional::empty));
-            Source source = catalog.pin(
-                    new SourceSpec(
-                            SourceSpec.Format.PARQUET,
-                            List.of("db/shared_deletes"),
-                            new TreeMap<>(Map.of(SourceSpec.TABLE, "true")),
-                            false),
-                    Expr.Literal.TRUE);
+            Source source = catalog.pin(new SourceSpec.Table("db/shared_deletes", new TreeMap<>()), Expr.Literal.TRUE);
             assertThat(source.files()).hasSizeGreaterThan(120);
-            assertThat(source.dialect().toString().length())
+            assertThat(source.pinning().toString().length())
                     .isLessThan(1000 * source.files().size());
         }
     }

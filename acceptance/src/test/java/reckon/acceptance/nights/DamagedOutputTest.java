@@ -55,8 +55,7 @@ class DamagedOutputTest {
                 office.publish("first", "CREATE TABLE t AS SELECT (hash(range) >> 1)::BIGINT AS id FROM range(50000);");
         Path file = Path.of(first.path("output").asString(), "t", "part-00000.parquet");
         Path warehouse = file.getParent().getParent().getParent();
-        SourceSpec reader = new SourceSpec(
-                SourceSpec.Format.PARQUET, List.of(office.key("first") + "/t/*.parquet"), new TreeMap<>(), true);
+        SourceSpec reader = SourceSpec.inWarehouse(List.of(office.key("first") + "/t/*.parquet"), new TreeMap<>());
         try (LocalSite site = new LocalSite();
                 Catalog sound = Catalog.shared(site, "", warehouse.toString());
                 Catalog damaged = Catalog.shared(site, "", warehouse.toString())) {

@@ -153,7 +153,7 @@ class RangesTest {
         StagePlan plan = engine.bound(sql, (pipeline, _) -> {
             Source small = pipeline.sources().getFirst();
             var file = new Source.PinnedFile(small.files().getFirst().path(), 1 << 20, "", 2_000_000, 1, List.of());
-            var large = new Source(small.spec(), small.fields(), Collections.nCopies(10_000, file), small.dialect());
+            var large = new Source(small.spec(), small.fields(), Collections.nCopies(10_000, file), small.pinning());
             return Planner.plan(pipeline.withSources(List.of(large)), Statistics.NONE, options)
                     .plan();
         });

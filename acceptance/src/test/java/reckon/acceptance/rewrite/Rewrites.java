@@ -161,7 +161,7 @@ final class Rewrites implements AutoCloseable {
                                 file.pieces(),
                                 file.holders()))
                         .toList(),
-                source.dialect());
+                source.pinning());
     }
 
     private static Pipeline withSources(Pipeline pipeline, List<Source> sources) {

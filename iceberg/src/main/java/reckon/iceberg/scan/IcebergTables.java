@@ -47,7 +47,7 @@ public final class IcebergTables implements Tables {
 
     /** Whether it scans a table, and names neither a metadata file nor a snapshot. */
     public static boolean followsItsTable(SourceSpec spec) {
-        return spec.isTable()
+        return spec instanceof SourceSpec.Table
                 && !spec.options().containsKey(SNAPSHOT)
                 && !spec.globs().getFirst().endsWith(SUFFIX);
     }

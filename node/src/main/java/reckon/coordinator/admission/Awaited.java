@@ -10,6 +10,7 @@ import reckon.coordinator.planning.PublishedView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.index.Declarations;
@@ -57,7 +58,7 @@ record Awaited(Majority majority, PublishedRuns seen, PublishedView view) {
         PipelineRequest request = submission.request();
         var settings = new BindSettings(request.variables(), submission.time(), request.timeZone());
         return Binders.SHARED.sourcesOf(request.file(), request.sql(), settings).stream()
-                .filter(spec -> spec.published() && !spec.readsClaims())
+                .filter(spec -> spec.published() && !(spec instanceof SourceSpec.Claimed))
                 .flatMap(spec -> spec.globs().stream())
                 .distinct()
                 .toList();

@@ -169,8 +169,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                                             ? published.outline(spec, catalog::outline)
                                             : samples.begin(catalog.pin(spec))));
             return bound.sources().stream()
-                            .anyMatch(source -> isPinnedLater(source.spec())
-                                    && !source.spec().readsClaims())
+                            .anyMatch(source ->
+                                    isPinnedLater(source.spec()) && !(source.spec() instanceof SourceSpec.Claimed))
                     ? laps.time("tables", () -> withFilesOfTables(bound, catalog))
                     : bound;
         } catch (ReckonException e) {
@@ -181,7 +181,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
 
     /** A table or the earlier runs may hold years, of which a night reads a few days. */
     private static boolean isPinnedLater(SourceSpec spec) {
-        return spec.isTable() || spec.published();
+        return spec instanceof SourceSpec.Table || spec.published();
     }
 
     private static Pipeline withFilesOfTables(Pipeline bound, Catalog catalog) {

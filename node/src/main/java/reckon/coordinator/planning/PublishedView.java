@@ -269,7 +269,7 @@ public final class PublishedView implements EarlierRuns {
 
     /** Notes the columns of a source of earlier runs. It has none if it fails, as for a declared column that no run has. */
     Source outline(SourceSpec spec, Function<SourceSpec, Source> catalog) {
-        if (!spec.published() || spec.readsClaims() || compared != null || buildsClaims) {
+        if (!spec.published() || spec instanceof SourceSpec.Claimed || compared != null || buildsClaims) {
             return catalog.apply(spec);
         }
         fieldsBySource.put(spec, List.of());

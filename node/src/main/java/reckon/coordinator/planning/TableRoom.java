@@ -4,6 +4,7 @@ import java.util.List;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.protocol.WorkerInfo;
 import reckon.task.MemorySplit;
 
@@ -18,7 +19,7 @@ final class TableRoom {
 
     /** Refuses Iceberg scans whose notes would end the workers. */
     static void check(List<Source> sources, List<WorkerInfo> workers) {
-        List<Source> tables = Lists.filter(sources, source -> source.spec().isTable());
+        List<Source> tables = Lists.filter(sources, source -> source.spec() instanceof SourceSpec.Table);
         long bytes = tables.stream()
                 .flatMap(table -> table.files().stream())
                 .filter(file -> file.pieces() > 0)

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.input.pin.Pins;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
 import reckon.plan.StoredFormat;
 import reckon.planner.explain.Explanation;
@@ -31,7 +32,7 @@ public record AdmittedPlan(
         Revisable revisable,
         @Nullable Inquest inquest) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
-    private static final StoredFormat FORMAT = new StoredFormat(8);
+    private static final StoredFormat FORMAT = new StoredFormat(9);
 
     private static final int FIRST_WITH_REQUEST = 2;
 
@@ -53,8 +54,7 @@ public record AdmittedPlan(
         return !covers.isEmpty()
                 ? covers
                 : stages.sources().stream()
-                        .filter(source ->
-                                source.spec().published() && !source.spec().readsClaims())
+                        .filter(source -> source.spec().published() && !(source.spec() instanceof SourceSpec.Claimed))
                         .flatMap(source ->
                                 IntStream.range(0, source.files().size()).mapToObj(new Pins(source)::runOf))
                         .flatMap(Optional::stream)

@@ -15,6 +15,7 @@ import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.InputSite.SurveyedFile;
 import reckon.input.site.Inspection;
 import reckon.input.site.RemoteSite;
+import reckon.plan.Format;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Source.PinnedFile;
@@ -63,8 +64,8 @@ record MadeUpSite(int number, InputSite local, Function<SurveyRequest, Survey> r
     }
 
     private SampleRequest ofTheRealFile(SampleRequest request) {
-        SourceSpec spec = new SourceSpec(
-                SourceSpec.Format.PARQUET, List.of(MadeUpJob.LARGEST + ".parquet"), new TreeMap<>(), false);
+        SourceSpec spec =
+                new SourceSpec.Files(Format.PARQUET, List.of(MadeUpJob.LARGEST + ".parquet"), new TreeMap<>());
         SurveyedFile model =
                 real.apply(new SurveyRequest(request.root(), spec)).files().getFirst();
         PinnedFile file = new PinnedFile(model.path(), model.bytes(), model.fingerprint(), model.rows(), 1, List.of());

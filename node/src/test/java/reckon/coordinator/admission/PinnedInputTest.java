@@ -27,6 +27,7 @@ import reckon.input.site.Inspection;
 import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.input.store.Store;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -91,8 +92,7 @@ class PinnedInputTest {
     private List<Source> plan(Consumer<Catalog> narrowing) {
         try (Catalog catalog = Catalog.onMachines(machines, 1, site, "/night", "/warehouse")) {
             narrowing.accept(catalog);
-            return List.of(
-                    catalog.pin(new SourceSpec(SourceSpec.Format.CSV, List.of("a.csv"), new TreeMap<>(), false)));
+            return List.of(catalog.pin(new SourceSpec.Files(Format.CSV, List.of("a.csv"), new TreeMap<>())));
         }
     }
 

@@ -87,7 +87,7 @@ class EarlyBindingTest {
         public Survey survey(SurveyRequest request, Consumer<Survey> onFirst) {
             SourceSpec all = request.spec();
             onFirst.accept(survey(new SurveyRequest(
-                    request.root(), new SourceSpec(all.format(), List.of("a.csv"), all.options(), false))));
+                    request.root(), new SourceSpec.Files(all.format(), List.of("a.csv"), all.options()))));
             bound.join();
             return survey(request);
         }

@@ -24,8 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The warehouse is empty, so a run that is opened shows in an error. */
 class RunGroupsTest {
-    private static final SourceSpec NIGHTS =
-            new SourceSpec(SourceSpec.Format.PARQUET, List.of("night-*/t/*.parquet"), new TreeMap<>(), true);
+    private static final SourceSpec NIGHTS = SourceSpec.inWarehouse(List.of("night-*/t/*.parquet"), new TreeMap<>());
 
     @TempDir
     Path folder;

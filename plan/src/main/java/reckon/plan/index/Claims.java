@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.Rel;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.plan.Span;
 import reckon.plan.TableOutline;
 import reckon.plan.TaskReport.OutputFile;
@@ -49,10 +51,7 @@ public record Claims(
     public static final String UNSORTED = "unsorted";
 
     /** Where the folders are, in a warehouse that is a folder and in the paths of published sources. */
-    public static final String ROOT = ".reckon/claims/";
-
-    /** Where such a source has a value of the first column that no key exceeds, as a literal's text. */
-    public static final String GREATEST = "greatest";
+    public static final String ROOT = SourceSpec.Claimed.ROOT;
 
     public Claims {
         spans = Objects.requireNonNullElse(spans, List.of());
@@ -89,7 +88,7 @@ public record Claims(
         Column key = Lists.filter(lookup.keys(), pair -> pair.right().name().equals(keyName(0)))
                 .getFirst()
                 .left();
-        return Optional.ofNullable(claims.dialect().get(GREATEST))
+        return Optional.ofNullable(claims.pinning() instanceof Pinning.ClaimPages pages ? pages.greatest() : null)
                 .map(text ->
                         new Expr.Compare(Expr.Comparison.LESS_OR_EQUAL, key.ref(), new Expr.Literal(key.type(), text)));
     }

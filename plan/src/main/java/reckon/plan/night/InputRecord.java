@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.StoredFormat;
 
@@ -22,9 +23,6 @@ import reckon.plan.StoredFormat;
  * @param tables the metadata file of each Iceberg table, by what the pipeline names. Format 1 has none.
  */
 public record InputRecord(String root, List<File> files, SortedMap<String, String> tables) {
-    /** Begins the key under which a source's dialect has its entry of {@link #tables}. */
-    public static final String TABLE = "metadata of ";
-
     private static final StoredFormat FORMAT = new StoredFormat(2, 1);
 
     public InputRecord {
@@ -42,11 +40,11 @@ public record InputRecord(String root, List<File> files, SortedMap<String, Strin
         Map<String, List<FileRead>> reads =
                 scans.stream().flatMap(scan -> scan.reads().stream()).collect(groupingBy(FileRead::path));
         SortedMap<String, String> tables = new TreeMap<>();
-        sources.forEach(source -> source.dialect().forEach((key, file) -> {
-            if (key.startsWith(TABLE)) {
-                tables.put(key.substring(TABLE.length()), file);
+        for (Source source : sources) {
+            if (source.pinning() instanceof Pinning.Snapshot snapshot) {
+                tables.put(snapshot.table(), snapshot.metadataFile());
             }
-        }));
+        }
         return new InputRecord(
                 root,
                 filesOf(sources).stream()

@@ -32,7 +32,7 @@ public final class ReadFields {
                     List<Source.Field> fields = source.fields().stream()
                             .filter(field -> read.contains(new Field(index, field.name())))
                             .toList();
-                    return new Source(source.spec(), fields, source.files(), source.dialect());
+                    return new Source(source.spec(), fields, source.files(), source.pinning());
                 })
                 .toList();
     }

@@ -6,7 +6,6 @@ import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Source;
-import reckon.plan.SourceSpec;
 import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 
@@ -72,7 +71,7 @@ public final class Costs {
 
     /** Reading some columns of all of a source's rows, without opening its files. */
     public static double scanSeconds(Source source, List<Column> columns) {
-        if (source.spec().format() == SourceSpec.Format.CSV) {
+        if (!source.spec().format().isColumnar()) {
             return source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum() / Speed.CSV_SCAN.assumed();
         }
         double bytes = columns.stream()

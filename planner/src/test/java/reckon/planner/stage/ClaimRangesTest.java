@@ -8,6 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
@@ -50,9 +52,11 @@ class ClaimRangesTest {
 
     private static Source source(String glob, String file, Column column, long rows) {
         return new Source(
-                new SourceSpec(SourceSpec.Format.PARQUET, List.of(glob), new TreeMap<>(), glob.startsWith(Claims.ROOT)),
+                glob.startsWith(Claims.ROOT)
+                        ? SourceSpec.inWarehouse(List.of(glob), new TreeMap<>())
+                        : new SourceSpec.Files(Format.PARQUET, List.of(glob), new TreeMap<>()),
                 List.of(new Source.Field(column.name(), column.type(), 4 * rows)),
                 List.of(new Source.PinnedFile(file, 4 * rows, "", rows, 1, List.of())),
-                new TreeMap<>());
+                Pinning.NONE);
     }
 }

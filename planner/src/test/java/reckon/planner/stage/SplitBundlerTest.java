@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
@@ -79,7 +81,7 @@ class SplitBundlerTest {
     }
 
     private static Source source(List<Source.PinnedFile> files) {
-        SourceSpec spec = new SourceSpec(SourceSpec.Format.PARQUET, List.of("*"), new TreeMap<>(), false);
-        return new Source(spec, List.of(), files, new TreeMap<>());
+        SourceSpec spec = new SourceSpec.Files(Format.PARQUET, List.of("*"), new TreeMap<>());
+        return new Source(spec, List.of(), files, Pinning.NONE);
     }
 }

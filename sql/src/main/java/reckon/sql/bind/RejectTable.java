@@ -36,8 +36,8 @@ public final class RejectTable {
         for (int index = 0; index < file.size(); index++) {
             if (file.callAt(index).matches("read_csv(_auto)?") && storesRejects(file.items(index + 1))) {
                 last = file.closing(index + 1);
-                listings.add("SELECT DISTINCT * FROM " + onOneLine(file.slice(index, last)) + ", " + SourceSpec.REJECTS
-                        + " = true)");
+                listings.add("SELECT DISTINCT * FROM " + onOneLine(file.slice(index, last)) + ", "
+                        + SourceSpec.Rejects.OPTION + " = true)");
             }
         }
         if (listings.isEmpty()) {

@@ -183,7 +183,7 @@ public record ReferenceRun(
         if (declared != null && session.column("FROM glob(" + paths + ")").isEmpty()) {
             return "(" + shape + (hasFilename ? ", '' AS " + column : "") + " LIMIT 0)";
         }
-        String call = (spec.format() == SourceSpec.Format.PARQUET ? "read_parquet(" : "read_csv(") + paths
+        String call = spec.format().function() + "(" + paths
                 + options.entrySet().stream()
                         .map(each -> ", " + Sql.identifier(each.getKey()) + " = " + each.getValue())
                         .collect(Collectors.joining())

@@ -4,12 +4,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
+import reckon.plan.Format;
 import reckon.plan.SourceSpec;
-import reckon.plan.SourceSpec.Format;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Session;
@@ -21,19 +19,6 @@ import tools.jackson.databind.JsonNode;
 /** Finds where a statement reads files, and evaluates the arguments. No path can lead out of the run's input. */
 public record FileReads(Session session) {
     public static final String PUBLISHED = "published/";
-
-    private static final Map<String, Format> FUNCTIONS = Map.of(
-            "read_parquet",
-            Format.PARQUET,
-            "parquet_scan",
-            Format.PARQUET,
-            SourceSpec.TABLE,
-            Format.PARQUET,
-            "read_csv",
-            Format.CSV,
-            "read_csv_auto",
-            Format.CSV);
-    private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(parquet|[ct]sv(\\.gz|\\.zst)?)");
 
     /**
      * The tokens from {@code first} to {@code last} read a source.
@@ -50,8 +35,9 @@ public record FileReads(Session session) {
     static boolean mayBeIn(Fragment sql) {
         return sql.tokens().stream().anyMatch(token -> token.is("from"))
                 && sql.tokens().stream()
-                        .anyMatch(token -> FUNCTIONS.containsKey(token.name())
-                                || FILE_NAME.matcher(token.text()).matches());
+                        .anyMatch(token -> token.name().equals(SourceSpec.Table.FUNCTION)
+                                || Format.readBy(token.name()).isPresent()
+                                || Format.ofTableNamed(token.text()).isPresent());
     }
 
     /** In the order written, calls first. */
@@ -61,16 +47,17 @@ public record FileReads(Session session) {
         boolean namesFile = false;
         int index = 0;
         while (index < body.size()) {
-            Format format = FUNCTIONS.get(body.callAt(index));
+            boolean isTable = body.callAt(index).equals(SourceSpec.Table.FUNCTION);
+            Format format =
+                    isTable ? Format.PARQUET : Format.readBy(body.callAt(index)).orElse(null);
             if (format != null) {
                 int last = body.closing(index + 1);
                 SourceSpec spec =
                         call(format, body.items(index + 1), body.at(index).line());
-                reads.add(new FileRead(
-                        body.callAt(index).equals(SourceSpec.TABLE) ? asTable(spec) : spec, index, last, ""));
+                reads.add(new FileRead(isTable ? asTable(spec) : spec, index, last, ""));
                 index = last;
             }
-            namesFile |= FILE_NAME.matcher(body.at(index).text()).matches();
+            namesFile |= Format.ofTableNamed(body.at(index).text()).isPresent();
             index++;
         }
         if (namesFile && definition.kind() == Definition.Kind.MACRO) {
@@ -97,8 +84,8 @@ public record FileReads(Session session) {
     private void addNamedFiles(Fragment query, int offset, String text, List<FileRead> reads) {
         for (JsonNode table : Nodes.all(session.syntaxTree(text, query.line()))) {
             String path = table.path("table_name").asString("");
-            if (!Nodes.type(table).equals("BASE_TABLE")
-                    || !FILE_NAME.matcher(path).matches()) {
+            Format format = Format.ofTableNamed(path).orElse(null);
+            if (!Nodes.type(table).equals("BASE_TABLE") || format == null) {
                 continue;
             }
             int start = offset
@@ -111,9 +98,8 @@ public record FileReads(Session session) {
                 index++;
             }
             if (index == query.size()) {
-                throw new Refusal("read " + path + " with read_parquet or read_csv");
+                throw new Refusal("read " + path + " with " + format.function());
             }
-            Format format = path.matches("(?is).*\\.parquet") ? Format.PARQUET : Format.CSV;
             String stem = path.substring(path.lastIndexOf('/') + 1).split("\\.", 2)[0];
             boolean named = stem.isEmpty() || !table.path("alias").asString("").isEmpty();
             SourceSpec spec =
@@ -142,9 +128,7 @@ public record FileReads(Session session) {
         if (call.globs().size() != 1 || call.published()) {
             throw new Refusal("iceberg_scan reads one table of the run's input");
         }
-        SortedMap<String, String> options = new TreeMap<>(call.options());
-        options.put(SourceSpec.TABLE, "true");
-        return new SourceSpec(call.format(), call.globs(), options, false);
+        return new SourceSpec.Table(call.globs().getFirst(), call.options());
     }
 
     private List<String> paths(Fragment argument) {
@@ -201,16 +185,13 @@ public record FileReads(Session session) {
             throw new Refusal(line, "the list of paths is empty");
         }
         if (published == 0) {
-            return new SourceSpec(format, globs, options, false);
+            return SourceSpec.inInput(format, globs, options);
         }
         if (published < globs.size() || format != Format.PARQUET) {
             throw new Refusal(line, "tables under " + PUBLISHED + " need a read_parquet of their own");
         }
-        return new SourceSpec(
-                format,
-                globs.stream().map(glob -> glob.substring(PUBLISHED.length())).toList(),
-                options,
-                true);
+        return SourceSpec.inWarehouse(
+                globs.stream().map(glob -> glob.substring(PUBLISHED.length())).toList(), options);
     }
 
     private static String relative(String path, int line) {

@@ -8,7 +8,6 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
@@ -62,7 +62,7 @@ class BindersTest {
     }
 
     private static Source source(SourceSpec spec) {
-        return new Source(spec, List.of(new Source.Field("v", Type.BIGINT, 1)), List.of(), new TreeMap<>());
+        return new Source(spec, List.of(new Source.Field("v", Type.BIGINT, 1)), List.of(), Pinning.NONE);
     }
 
     private static Pipeline bind(Binders binders, String sql, Function<SourceSpec, Source> sources) {

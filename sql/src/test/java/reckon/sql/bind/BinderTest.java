@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.plan.Expr;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
@@ -75,12 +77,11 @@ public class BinderTest {
                         UNION FROM read_csv_auto(['day=2027-01-04/*.csv'], nullstr := 'it''s; --', header := true)
                         UNION FROM read_parquet('published/*/t/*.parquet')"""))
                 .containsExactly(
-                        new SourceSpec(
-                                SourceSpec.Format.CSV,
+                        new SourceSpec.Files(
+                                Format.CSV,
                                 List.of("day=2027-01-04/*.csv"),
-                                new TreeMap<>(Map.of("header", "true", "nullstr", "'it''s; --'")),
-                                false),
-                        new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/t/*.parquet"), new TreeMap<>(), true));
+                                new TreeMap<>(Map.of("header", "true", "nullstr", "'it''s; --'"))),
+                        SourceSpec.inWarehouse(List.of("*/t/*.parquet"), new TreeMap<>()));
     }
 
     @Test
@@ -214,6 +215,6 @@ public class BinderTest {
     }
 
     public static Source oneColumn(SourceSpec spec) {
-        return new Source(spec, List.of(new Source.Field("a", Type.INTEGER, 0)), List.of(), new TreeMap<>());
+        return new Source(spec, List.of(new Source.Field("a", Type.INTEGER, 0)), List.of(), Pinning.NONE);
     }
 }

@@ -38,8 +38,10 @@ import reckon.input.store.Store;
 import reckon.input.table.TableSource;
 import reckon.input.table.Tables;
 import reckon.plan.Expr;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
+import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -125,11 +127,11 @@ public final class Catalog implements AutoCloseable {
         SortedMap<String, AdmittedListing.File> files = new TreeMap<>();
         SortedMap<String, String> snapshots = new TreeMap<>();
         for (SourceSpec spec : specs) {
-            if (spec.isTable()) {
+            if (spec instanceof SourceSpec.Table) {
                 Tables.Snapshot snapshot = open(spec).snapshot();
                 snapshots.put(snapshot.name(), snapshot.metadataFile());
             } else if (!spec.published()) {
-                filesOf(spec.listsRejects() ? spec.rejecting() : spec, List.of())
+                filesOf(spec instanceof SourceSpec.Rejects rejects ? rejects.rows() : spec, List.of())
                         .forEach(file -> files.merge(file.path(), file, AdmittedListing.File::or));
             }
         }
@@ -243,7 +245,7 @@ public final class Catalog implements AutoCloseable {
     /** Surveys sources that are about to be pinned side by side, so that only the slowest is waited for. */
     public synchronized void foresee(List<SourceSpec> specs) {
         List<SurveyRequest> requests = specs.stream()
-                .filter(spec -> !spec.published() && !spec.listsRejects() && !spec.isTable())
+                .filter(spec -> spec instanceof SourceSpec.Files)
                 .distinct()
                 .map(this::requestFor)
                 .toList();
@@ -266,7 +268,12 @@ public final class Catalog implements AutoCloseable {
                         List<Source.Field> keys = HivePartitions.fieldsOf(files, options);
                         List<Source.Field> fields =
                                 SharedFields.of(spec.format(), files, List.of(first), keys, options);
-                        return new Source(spec, fields, List.of(), dialectOfGuesses(files, fields, keys, options));
+                        return new Source(
+                                spec,
+                                fields,
+                                List.of(),
+                                new Pinning.Outline(!trustsGuesses
+                                        && UndeclaredColumns.guessIntegers(files, fields, keys, options)));
                     });
         } catch (ReckonException pinningWillTell) {
             return Optional.empty();
@@ -301,11 +308,11 @@ public final class Catalog implements AutoCloseable {
     /** The source as it would be with this file alone, and the types that its keys have by now. Nothing is pinned. */
     public Source example(SourceSpec spec, String path) {
         try (Catalog apart = shared(shared, input, warehouse)) {
-            SourceSpec one = new SourceSpec(spec.format(), List.of(Glob.escape(path)), spec.options(), false);
+            SourceSpec one = new SourceSpec.Files(spec.format(), List.of(Glob.escape(path)), spec.options());
             apart.keyValues.put(one, keyValues.getOrDefault(spec, Map.of()));
             apart.keyTypes.put(one, keyTypes.getOrDefault(spec, Map.of()));
             Source alone = apart.pin(one);
-            return new Source(spec, alone.fields(), alone.files(), alone.dialect());
+            return new Source(spec, alone.fields(), alone.files(), alone.pinning());
         }
     }
 
@@ -330,7 +337,7 @@ public final class Catalog implements AutoCloseable {
      */
     public synchronized void keepToFolders(SourceSpec spec, Optional<List<String>> some, List<String> read) {
         lent.remove(spec);
-        if (lends && some.isPresent() && spec.format() == SourceSpec.Format.PARQUET) {
+        if (lends && some.isPresent() && !spec.format().isText()) {
             lent.put(
                     spec,
                     new LentTypes(
@@ -388,7 +395,7 @@ public final class Catalog implements AutoCloseable {
     }
 
     private Source admitPublished(SourceSpec spec, Expr filter) {
-        if (spec.readsClaims()) {
+        if (spec instanceof SourceSpec.Claimed) {
             return outline(spec);
         }
         PublishedSources.Pinned found = earlierRuns().narrowed(outline(spec), published, filter);
@@ -410,13 +417,14 @@ public final class Catalog implements AutoCloseable {
     }
 
     public synchronized Source pin(SourceSpec spec) {
-        if (spec.isTable() || spec.published()) {
+        if (spec instanceof SourceSpec.Table || spec.published()) {
             return pin(spec, Expr.Literal.TRUE);
         }
-        if (spec.listsRejects()) {
-            pin(spec.rejecting());
+        if (spec instanceof SourceSpec.Rejects rejects) {
+            pin(rejects.rows());
+            return pinned.computeIfAbsent(spec, _ -> admitRejects(rejects));
         }
-        return pinned.computeIfAbsent(spec, spec.listsRejects() ? this::admitRejects : this::admit);
+        return pinned.computeIfAbsent(spec, this::admit);
     }
 
     /** The binder's failure, with its cause if that lies in the files. */
@@ -484,17 +492,17 @@ public final class Catalog implements AutoCloseable {
         return sums.isEmpty() || runExists() ? new TreeMap<>() : sums;
     }
 
-    private Source admitRejects(SourceSpec spec) {
-        boolean stores = new ReadOptions(spec.rejecting(), database).flag("store_rejects", false);
+    private Source admitRejects(SourceSpec.Rejects spec) {
+        boolean stores = new ReadOptions(spec.rows(), database).flag("store_rejects", false);
         List<AgreedFile> files =
-                stores ? Objects.requireNonNull(csv.get(spec.rejecting())).rejects() : List.of();
+                stores ? Objects.requireNonNull(csv.get(spec.rows())).rejects() : List.of();
         ReadOptions none =
-                new ReadOptions(new SourceSpec(spec.format(), spec.globs(), new TreeMap<>(), false), database);
+                new ReadOptions(new SourceSpec.Files(spec.format(), spec.globs(), new TreeMap<>()), database);
         return new Source(
                 spec,
                 CsvSource.REJECT_FIELDS,
                 files.stream().map(AgreedFile::file).toList(),
-                Pins.dialectOf(files, none, false));
+                new Pinning.Delivered(Pins.indexOf(files, none, false), List.of(), false));
     }
 
     /** The files that the surveys give a source, which join the run's listing. */
@@ -540,11 +548,12 @@ public final class Catalog implements AutoCloseable {
 
         List<Source.Field> fields = SharedFields.of(
                 spec.format(), files, surveys, partitions, options, Optional.ofNullable(lent.get(spec)));
-        SortedMap<String, String> dialect = dialectOfGuesses(files, fields, partitions, options);
-        if (spec.format() == SourceSpec.Format.CSV) {
+        boolean guessesIntegers = !trustsGuesses && UndeclaredColumns.guessIntegers(files, fields, partitions, options);
+        List<String> whyText = List.of();
+        if (spec.format() == Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options, trustsGuesses);
             csv.put(spec, admission);
-            CsvHints.keep(admission, dialect);
+            whyText = CsvHints.whyText(admission);
             files = admission.files();
         }
         undeclared.put(
@@ -553,14 +562,9 @@ public final class Catalog implements AutoCloseable {
                         options,
                         Optional.ofNullable(csv.get(spec)),
                         HivePartitions.guessesOf(keyed, others, partitions, options)));
-        dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
-        return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
-    }
-
-    private SortedMap<String, String> dialectOfGuesses(
-            List<AgreedFile> files, List<Source.Field> fields, List<Source.Field> keys, ReadOptions options) {
-        boolean guesses = !trustsGuesses && UndeclaredColumns.guessIntegers(files, fields, keys, options);
-        return new TreeMap<>(guesses ? Map.of(Source.GUESSED_INTEGERS, "") : Map.of());
+        Pinning pinning =
+                new Pinning.Delivered(Pins.indexOf(files, options, !partitions.isEmpty()), whyText, guessesIntegers);
+        return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), pinning);
     }
 
     /** The keys' values in folders that add no row: those of empty files, and those that are ruled out. */

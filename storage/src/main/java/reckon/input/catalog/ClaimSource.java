@@ -25,6 +25,7 @@ import reckon.input.site.OutlinedFiles;
 import reckon.plan.Column;
 import reckon.plan.Json;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Span;
@@ -85,35 +86,37 @@ public final class ClaimSource {
                 (held.claims().isSorted() ? sorted : unsorted).add(held);
             }
         }
-        SortedMap<String, String> dialect = new TreeMap<>();
-        List<Page> pages = write(Claims.SORTED, sorted, dialect);
+        SortedMap<String, String> packed = new TreeMap<>();
+        List<Page> pages = write(Claims.SORTED, sorted, packed);
         List<Source.PinnedFile> kinds =
-                List.of(kind(Claims.SORTED, pages), kind(Claims.UNSORTED, write(Claims.UNSORTED, unsorted, dialect)));
+                List.of(kind(Claims.SORTED, pages), kind(Claims.UNSORTED, write(Claims.UNSORTED, unsorted, packed)));
         long bytes = kinds.stream().mapToLong(Source.PinnedFile::bytes).sum();
         List<Source.Field> keys = IntStream.range(0, types.size())
                 .mapToObj(i -> new Source.Field(Claims.keyName(i), types.get(i), bytes / types.size()))
                 .toList();
 
-        if (unsorted.isEmpty()) {
-            greatestOf(pages, types.getFirst()).ifPresent(text -> dialect.put(Claims.GREATEST, text));
-        }
+        String greatest =
+                unsorted.isEmpty() ? greatestOf(pages, types.getFirst()).orElse(null) : null;
         return new Source(
-                spec, Lists.join(keys, List.of(new Source.Field(Claims.HOLDER, Type.VARCHAR, 0))), kinds, dialect);
+                spec,
+                Lists.join(keys, List.of(new Source.Field(Claims.HOLDER, Type.VARCHAR, 0))),
+                kinds,
+                new Pinning.ClaimPages(packed, greatest));
     }
 
-    private static List<Page> write(String kind, List<Held> runs, SortedMap<String, String> dialect) {
+    private static List<Page> write(String kind, List<Held> runs, SortedMap<String, String> packed) {
         List<Page> pages = new ArrayList<>();
         for (int first = 0; first < runs.size(); first += LINES_A_PAGE) {
-            Packed page = packed(runs.subList(first, Math.min(runs.size(), first + LINES_A_PAGE)));
+            Packed page = packedOnce(runs.subList(first, Math.min(runs.size(), first + LINES_A_PAGE)));
             String name = kind + " " + pages.size();
-            dialect.put(name, page.lines);
+            packed.put(name, page.lines);
             pages.add(new Page(name, page.count, page.spans));
         }
-        dialect.put(kind, Json.TEXT.writeValueAsString(pages));
+        packed.put(kind, Json.TEXT.writeValueAsString(pages));
         return pages;
     }
 
-    private static Packed packed(List<Held> runs) {
+    private static Packed packedOnce(List<Held> runs) {
         if (PACKED.size() > MOST_PACKED) {
             PACKED.clear();
         }
@@ -180,14 +183,14 @@ public final class ClaimSource {
                 .flatMap(List::stream)
                 .toList();
         if (files.isEmpty()) {
-            return new Source(claims.spec(), claims.fields(), List.of(), new TreeMap<>());
+            return new Source(claims.spec(), claims.fields(), List.of(), Pinning.NONE);
         }
         try (LocalSite site = new LocalSite();
                 Database database = Database.borrowed()) {
             Source found = new PublishedSources(warehouse, site, database)
                     .pin(claims.spec(), files)
                     .source();
-            return new Source(claims.spec(), claims.fields(), found.files(), found.dialect());
+            return new Source(claims.spec(), claims.fields(), found.files(), found.pinning());
         }
     }
 
@@ -196,14 +199,13 @@ public final class ClaimSource {
         long from = split.firstPiece() * KEYS_A_PIECE;
         long to = split.endPiece() * KEYS_A_PIECE;
         long start = 0;
-        String pages = claims.dialect().get(claims.files().get(split.file()).path());
+        Map<String, String> packed = ((Pinning.ClaimPages) claims.pinning()).pages();
+        String pages = packed.get(claims.files().get(split.file()).path());
         for (Page page : Json.TEXT.readValue(pages, Page[].class)) {
             if (start < to && start + page.count > from && wanted.test(page.spans)) {
                 long first = start;
                 for (Line line : LINES.unpack(
-                        Base64.getDecoder().decode(claims.dialect().get(page.name)),
-                        Line[].class,
-                        "A page of claims")) {
+                        Base64.getDecoder().decode(packed.get(page.name)), Line[].class, "A page of claims")) {
                     if (first < to && first + line.count > from && wanted.test(line.spans)) {
                         shares.add(new Share(line, first, from, to));
                     }

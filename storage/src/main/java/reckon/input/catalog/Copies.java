@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.input.catalog.CopyNames.Pair;
 import reckon.input.csv.Unpacked.Start;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
-import reckon.plan.SourceSpec.Format;
 
 /**
  * Sees to it that one source reads a file once, however it is packed or copied. Equal bytes are other rows only where
@@ -174,7 +174,7 @@ public final class Copies {
                         CopyNames.among(Lists.map(files, AgreedFile::file), pathOf).stream(), hardLinks(files, pathOf))
                 .filter(pair -> hasKeysOf(pathOf.apply(pair.original()), pathOf.apply(pair.copy()))
                         || hasKeysOf(pathOf.apply(pair.copy()), pathOf.apply(pair.original())))
-                .filter(pair -> format == Format.CSV
+                .filter(pair -> format.isText()
                         || pair.original().bytes() == pair.copy().bytes())
                 .toList();
         for (Pair pair : alike(startsOf(pairs, _ -> START_BYTES, input), input)) {

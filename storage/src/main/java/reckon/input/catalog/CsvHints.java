@@ -4,10 +4,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.input.text.Guess;
+import reckon.plan.Pinning;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 
@@ -17,18 +20,17 @@ public final class CsvHints {
             Pattern.compile("(?i)column.*(not found|does not exist)|not have a column");
     private static final Pattern LINE = Pattern.compile(":(\\d{1,9}): ");
     private static final int MAX_HINTS = 3;
-    /** Starts the keys of {@link Source#dialect} that say why a column is text. */
-    private static final String REASON = "text.";
-
     private static final String ADVICE =
             "Declare the type with the option types, and say how values are written with nullstr,"
                     + " decimal_separator, thousands or dateformat.";
 
     private CsvHints() {}
 
-    static void keep(CsvAdmission source, Map<String, String> dialect) {
-        source.reasonsForText()
-                .forEach((column, guess) -> dialect.put(REASON + column, UndeclaredColumns.sentence(column, guess)));
+    static List<String> whyText(CsvAdmission source) {
+        return new TreeMap<>(source.reasonsForText())
+                .entrySet().stream()
+                        .map(column -> UndeclaredColumns.sentence(column.getKey(), column.getValue()))
+                        .toList();
     }
 
     /** A task's failure. If it is a cast of the very value that made a column text, with that value's place. */
@@ -36,12 +38,13 @@ public final class CsvHints {
         String message = String.valueOf(failure.getMessage());
         String quoted = message.replace('"', '\'');
         return sources.stream()
-                .flatMap(source -> source.dialect().entrySet().stream())
-                .filter(entry -> entry.getKey().startsWith(REASON) && message.contains("Conversion Error"))
-                .filter(entry ->
-                        quoted.contains(entry.getValue().replaceFirst("(?s).*?: line \\d+ has (.*)\\. ", "$1")))
+                .flatMap(source -> source.pinning() instanceof Pinning.Delivered files
+                        ? files.whyText().stream()
+                        : Stream.<String>empty())
+                .filter(_ -> message.contains("Conversion Error"))
+                .filter(reason -> quoted.contains(reason.replaceFirst("(?s).*?: line \\d+ has (.*)\\. ", "$1")))
                 .findFirst()
-                .map(entry -> with(failure, entry.getValue() + ADVICE))
+                .map(reason -> with(failure, reason + ADVICE))
                 .orElse(failure);
     }
 

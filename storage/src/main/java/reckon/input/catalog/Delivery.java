@@ -124,7 +124,7 @@ public final class Delivery {
 
     private static Stream<String> foldersOfTables(List<Source> sources) {
         return sources.stream()
-                .filter(source -> source.spec().isTable())
+                .filter(source -> source.spec() instanceof SourceSpec.Table)
                 .flatMap(source -> source.files().stream())
                 .map(PinnedFile::path)
                 .filter(path -> path.contains(".metadata.json"))
@@ -138,7 +138,7 @@ public final class Delivery {
 
     /** A table says itself which files it has, so those that are listed are only markers. */
     private static List<Glob> globsOf(SourceSpec spec) {
-        return spec.published() || spec.isTable() ? List.of() : Glob.allOf(spec);
+        return spec.published() || spec instanceof SourceSpec.Table ? List.of() : Glob.allOf(spec);
     }
 
     /** Whether the list says which files this source has. */
@@ -178,12 +178,11 @@ public final class Delivery {
         requireSizes(mayStillGrow(sources).keySet());
     }
 
-    /** The plain CSV files of folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
+    /** The plain text files of folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
     private Map<PinnedFile, Long> mayStillGrow(List<Source> sources) {
         Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
         for (Source source : sources) {
-            if (source.spec().format() == SourceSpec.Format.CSV
-                    && !source.spec().published()) {
+            if (source.spec().format().isText()) {
                 Map<String, Long> times = PinnedCopies.writtenMillis(source);
                 for (PinnedFile file : source.files()) {
                     long written = times.getOrDefault(file.path(), 0L);

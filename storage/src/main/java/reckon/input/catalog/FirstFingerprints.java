@@ -6,10 +6,10 @@ import java.util.Map;
 import reckon.input.pin.Fingerprint;
 import reckon.input.site.Inspection.Digest;
 import reckon.input.site.Inspection.Wanted;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
-import reckon.plan.SourceSpec.Format;
 import reckon.s3.S3Address;
 
 /** Release 0.1.0 knew a Parquet file in a folder by its footer alone, however small it was. */

@@ -68,13 +68,11 @@ public final class KeyFolders {
     /** Not if the files that no row is wanted of would still decide its columns, their types or the rejected rows. */
     public static boolean mayHave(SourceSpec spec) {
         Set<String> options = spec.options().keySet();
-        return !spec.published()
-                && !spec.isTable()
-                && !spec.listsRejects()
+        return spec instanceof SourceSpec.Files
                 && spec.globs().size() == 1
                 && !options.contains("union_by_name")
                 && !options.contains("store_rejects")
-                && (spec.format() == SourceSpec.Format.PARQUET || options.contains("columns"))
+                && (!spec.format().isText() || options.contains("columns"))
                 && Glob.allOf(spec).getFirst().reachesFolders();
     }
 

@@ -66,7 +66,7 @@ final class ListedChecksums {
                         source.spec(),
                         source.fields(),
                         Lists.map(source.files(), this::withComparedCopies),
-                        source.dialect());
+                        source.pinning());
     }
 
     private PinnedFile withComparedCopies(PinnedFile file) {

@@ -7,8 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,6 +23,7 @@ import reckon.input.store.Store;
 import reckon.input.types.StoredTypes;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Span;
@@ -50,7 +49,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
                         spec,
                         SharedFields.declared(spec, options),
                         List.of(),
-                        Pins.dialectOf(List.of(), options, false))
+                        Pins.ofRuns(Pins.indexOf(List.of(), options, false), List.of()))
                 : pin(spec, files, withIntegers(files, declaredTypes(options), spec, runs))
                         .source();
     }
@@ -60,13 +59,13 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         SourceSpec spec = outline.spec();
         List<PublishedFile> files = runs.filesOf(spec, new SpanFilter(filter));
         Pinned found = files.isEmpty()
-                ? new Pinned(new Source(spec, List.of(), List.of(), outline.dialect()), List.of())
+                ? new Pinned(new Source(spec, List.of(), List.of(), outline.pinning()), List.of())
                 : pin(spec, files);
         Source some = found.source();
         List<Source.Field> fields = Lists.map(
                 outline.fields(),
                 field -> new Source.Field(field.name(), field.type(), some.storedBytes(field.name()), field.boundAs()));
-        return new Pinned(new Source(spec, fields, some.files(), some.dialect()), found.examples());
+        return new Pinned(new Source(spec, fields, some.files(), some.pinning()), found.examples());
     }
 
     /** Of the columns that are declared as another type, the keys of those in which some night has an INTEGER that is not NULL. */
@@ -127,8 +126,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
         List<AgreedFile> files = PublishedFile.among(found, named);
         List<AgreedFile> keyed = HivePartitions.deciding(files);
         List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);
-        SortedMap<String, String> dialect = new TreeMap<>(Pins.dialectOf(files, options, !partitions.isEmpty()));
-        Pins.keepChecksums(named, dialect);
+        Pinning pinning = Pins.ofRuns(Pins.indexOf(files, options, !partitions.isEmpty()), named);
         return new Pinned(
                 new Source(
                         spec,
@@ -140,7 +138,7 @@ record PublishedSources(String warehouse, InputSite site, Database database) {
                                 partitions,
                                 options),
                         Lists.map(files, AgreedFile::file),
-                        dialect),
+                        pinning),
                 Lists.filter(AgreedFile.examples(files), AgreedFile::hasRows));
     }
 

@@ -11,10 +11,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.input.Database;
+import reckon.plan.Format;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 
 /** The named arguments of a reader, under their usual names. Those that we cannot honour are refused here. */
@@ -70,20 +70,21 @@ public final class ReadOptions {
 
     private final SortedMap<String, String> values = new TreeMap<>();
     private final Map<String, String> answers = new ConcurrentHashMap<>();
+    private final SourceSpec spec;
     private final Database database;
 
     public ReadOptions(SourceSpec spec, Database database) {
+        this.spec = spec;
         this.database = database;
         Set<String> ofTheFormat = spec.format() == Format.CSV ? OF_CSV : OF_PARQUET;
         spec.options().forEach((given, value) -> {
             String name = ALIASES.getOrDefault(given, given);
             if (OF_THE_SOURCE.contains(name)
                     || ofTheFormat.contains(name)
-                    || (spec.isTable() && name.equals(SourceSpec.TABLE))
                     || (spec.published() && name.equals("columns"))) {
                 values.put(name, value);
             } else if (!WITHOUT_EFFECT.contains(name) && !(name.equals("ignore_errors") && !isTrue(value))) {
-                String reader = spec.format() == Format.CSV ? "read_csv" : "read_parquet";
+                String reader = spec.format().function();
                 throw new ReckonException(
                         USAGE,
                         "The option " + given + " of " + reader + " is not supported."
@@ -92,6 +93,10 @@ public final class ReadOptions {
                                         : ""));
             }
         });
+    }
+
+    public SourceSpec spec() {
+        return spec;
     }
 
     public boolean has(String name) {

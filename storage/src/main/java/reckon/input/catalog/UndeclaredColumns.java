@@ -21,7 +21,6 @@ import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;
 import reckon.plan.Lists;
 import reckon.plan.Source;
-import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 import reckon.sql.script.Fragment;
@@ -76,7 +75,7 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
                 + String.join("", Lists.distinct(advice.notes))
                 + "Give %s(%s) these options, in place of any of the same names:\n  %s"
                         .formatted(
-                                read.spec().format() == SourceSpec.Format.CSV ? "read_csv" : "read_parquet",
+                                read.spec().format().function(),
                                 Sql.commas(read.spec().globs(), Sql::literal),
                                 advice.line()));
     }

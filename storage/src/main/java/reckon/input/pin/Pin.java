@@ -14,9 +14,9 @@ import reckon.input.store.Store;
 import reckon.input.table.FieldIds;
 import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
+import reckon.plan.Format;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
-import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
@@ -93,8 +93,8 @@ public record Pin(
     public int positionOf(String name, Type type) {
         int position = layout.positionOf(name);
         Layout.Field stored = layout.fields().get(position);
-        // CSV has no types of its own; each value is checked as it is converted.
-        if (format == Format.PARQUET && stored.votes() > 0 && !fits(stored, type)) {
+        // Text has no types of its own; each value is checked as it is converted.
+        if (!format.isText() && stored.votes() > 0 && !fits(stored, type)) {
             throw new ReckonException(
                     DATA,
                     file.path() + " has the column " + Sql.identifier(name) + " as " + StoredTypes.shown(stored.type())

@@ -11,10 +11,7 @@ import reckon.plan.Split;
 /** An open file whose fingerprint has been checked, read in its format. */
 sealed interface Pieces permits ParquetPieces, CsvPieces {
     static Pieces of(Pin pin, OpenFile file) {
-        return switch (pin.format()) {
-            case PARQUET -> new ParquetPieces(pin, file);
-            case CSV -> new CsvPieces(pin, file);
-        };
+        return pin.format().isText() ? new CsvPieces(pin, file) : new ParquetPieces(pin, file);
     }
 
     FileRows rows(Split split, List<StoredColumn> wanted, PieceTest test, Workspace workspace, Queries queries);

@@ -20,8 +20,8 @@ import reckon.parquet.MalformedParquetException;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Trailer;
 import reckon.parquet.Workspace;
+import reckon.plan.Format;
 import reckon.plan.ReckonException;
-import reckon.plan.SourceSpec;
 
 /**
  * Takes the rows that a {@link Sampler} would, with our own Parquet reader and in a fraction of the time. Its memory is
@@ -52,7 +52,7 @@ public final class QuickSampler {
     }
 
     private static boolean isStoredAsParquet(SampleRequest request) {
-        return request.pin().format() == SourceSpec.Format.PARQUET
+        return request.pin().format() == Format.PARQUET
                 && request.fields().stream()
                         .allMatch(field -> request.pin().constantOf(field.name(), field.type()) == null);
     }

@@ -29,7 +29,7 @@ public final class Sampling {
 
     /** @param sources how many the run has */
     public static List<SampleRequest> requests(String root, Source source, int sources) {
-        if (source.fields().isEmpty() || source.spec().readsClaims()) {
+        if (source.fields().isEmpty() || source.spec() instanceof SourceSpec.Claimed) {
             return List.of();
         }
         boolean whole = source.rows() <= ROWS && source.files().size() <= MAX_WHOLE_FILES;
@@ -49,12 +49,11 @@ public final class Sampling {
                 .toList();
     }
 
-    /** For all records of a file, if that is CSV of a few lines. */
+    /** For all records of a file, if that is text of a few lines. */
     public static Optional<SampleRequest> ofShortCsv(String root, Source source, String path) {
         return Optional.of(new Pins(source)
                         .get(Lists.map(source.files(), PinnedFile::path).indexOf(path)))
-                .filter(pin -> pin.format() == SourceSpec.Format.CSV
-                        && !source.fields().isEmpty())
+                .filter(pin -> pin.format().isText() && !source.fields().isEmpty())
                 .filter(pin -> pin.file().rows() <= SHORT_ROWS && pin.file().bytes() <= SHORT_BYTES)
                 .map(pin -> new SampleRequest(root, false, pin, source.fields(), 0, ROWS, SOURCE_BYTES));
     }

@@ -16,7 +16,7 @@ import reckon.input.store.Store;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
 import reckon.plan.Source;
-import reckon.plan.SourceSpec.Format;
+import reckon.plan.SourceSpec;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
 import reckon.plan.night.Scanned;
@@ -67,13 +67,13 @@ public final class Scanner implements BatchStream {
             boolean cached) {
         // Whether a bad value fails the run must not depend on how a join was planned, or on what it found.
         Comparator<RowFilter> fixedFirst =
-                Comparator.comparing(filter -> source.spec().format() == Format.CSV && !filter.isFixed());
+                Comparator.comparing(filter -> source.spec().format().isText() && !filter.isFixed());
         Selection selection =
                 new Selection(columns, filters.stream().sorted(fixedFirst).toList());
         Store store = Store.at(root, source.spec().published())
                 .forOneThread(splits.stream()
                         .map(split -> source.files().get(split.file()).path()));
-        if (source.spec().readsClaims()) {
+        if (source.spec() instanceof SourceSpec.Claimed) {
             Source files = ClaimSource.filesOf(
                     root,
                     source,

@@ -32,7 +32,6 @@ public interface InputSite {
 
     /**
      * @param root a folder or an {@code s3://} address
-     * @param spec of a table, one that has the paths of its files for globs
      * @param published the files of a source that reads earlier runs, each once and sorted by path
      * @param listed if the asker has made the listing, the files of it to describe, sorted by path
      * @param folders if only these are to be listed
@@ -57,7 +56,7 @@ public interface InputSite {
 
         /** A table's request names all of its files, which a share has no use for. */
         SurveyRequest of(List<ListedFile> objects) {
-            SourceSpec own = spec.isTable() ? new SourceSpec(spec.format(), List.of(), spec.options(), false) : spec;
+            SourceSpec own = spec instanceof SourceSpec.TableFiles ? new SourceSpec.TableFiles(List.of()) : spec;
             return new SurveyRequest(root, own, published, objects, null, voters, null);
         }
 

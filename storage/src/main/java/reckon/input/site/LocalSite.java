@@ -106,14 +106,13 @@ public final class LocalSite implements InputSite, AutoCloseable {
     private Survey describe(SurveyRequest request, List<Store.Entry> entries, Runnable onFile) {
         Store store = stores.apply(request.root(), request.spec().published());
         ReadOptions options = new ReadOptions(request.spec(), database);
-        return switch (request.spec().format()) {
-            case PARQUET -> new ParquetSurvey(store, options, database).of(entries, onFile);
-            case CSV -> new CsvSurvey(store, options).of(entries, request.voters(), onFile);
-        };
+        return request.spec().format().isText()
+                ? new CsvSurvey(store, options).of(entries, request.voters(), onFile)
+                : new ParquetSurvey(store, options, database).of(entries, onFile);
     }
 
     private List<Store.Entry> entriesOf(SurveyRequest request, Store store, Consumer<Unreadable> onForeign) {
-        if (request.spec().isTable()) {
+        if (request.spec() instanceof SourceSpec.TableFiles) {
             return TableFolder.entries(store, request.spec().globs());
         }
         Set<String> only = request.only();

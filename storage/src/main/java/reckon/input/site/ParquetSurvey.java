@@ -29,9 +29,9 @@ import reckon.parquet.Footer;
 import reckon.parquet.JoinedFiles;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Trailer;
+import reckon.plan.Format;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
-import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 
@@ -82,7 +82,7 @@ final class ParquetSurvey {
     }
 
     ParquetSurvey(Store store, ReadOptions options, Database database) {
-        ofTable = options.has(SourceSpec.TABLE);
+        ofTable = options.spec() instanceof SourceSpec.TableFiles;
         this.store = store;
         this.options = options.ofOneFile(Format.PARQUET);
         this.database = database;

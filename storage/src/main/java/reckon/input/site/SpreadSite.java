@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 import reckon.input.store.Store;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
@@ -119,7 +120,7 @@ public final class SpreadSite implements InputSite {
         if (entries.isEmpty()) {
             return local.describe(request, entries);
         }
-        if (request.spec().format() != SourceSpec.Format.CSV) {
+        if (request.spec().format() != Format.CSV) {
             return inShares(request, entries);
         }
         Set<String> likely = CsvVoters.likely(Lists.map(entries, Store.Entry::path));

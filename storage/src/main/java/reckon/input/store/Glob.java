@@ -13,6 +13,7 @@ import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.catalog.Copies;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
@@ -31,9 +32,6 @@ public final class Glob {
     private static final Pattern HIDDEN = Pattern.compile("\\.|_[^/=]*(?:/|\\z)");
 
     private static final Pattern SPELLED_HIDDEN = Pattern.compile("\\[?[._]");
-    private static final Pattern PARQUET =
-            Pattern.compile("(?i)\\.(parquet|parq|pq)(\\.(gz|gzip|snappy|zst|zstd))?\\z");
-    private static final Pattern CSV = Pattern.compile("(?i)\\.csv(\\.(gz|zst))?\\z");
 
     /** Notes, checksums and markers, which hold no rows. */
     private static final Pattern NO_DATA = Pattern.compile(
@@ -205,18 +203,17 @@ public final class Glob {
                 && Stream.of(path, Copies.unpacked(path)).anyMatch(anyCase.asMatchPredicate());
     }
 
-    /** Whether it is Parquet or CSV by its ending. */
+    /** Whether it is of any format by its ending. */
     public static boolean namesData(String path) {
-        return PARQUET.matcher(path).find() || CSV.matcher(path).find();
+        return Format.all().stream().anyMatch(format -> format.hasEnding(path));
     }
 
     /** Whether a file that this path takes in as a folder has the name of another format. */
     boolean isForeign(String path) {
-        Pattern data = spec.format() == SourceSpec.Format.CSV ? CSV : PARQUET;
-        return isPlain && !path.equals(prefix) && !data.matcher(path).find();
+        return isPlain && !path.equals(prefix) && !spec.format().hasEnding(path);
     }
 
-    SourceSpec.Format format() {
+    Format format() {
         return spec.format();
     }
 

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.site.Unreadable;
 import reckon.plan.ReckonException;
-import reckon.plan.SourceSpec;
 
 /** The files that one glob finds in a store, unless reading just those would give a wrong table. */
 final class Listing {
@@ -172,7 +171,7 @@ final class Listing {
                 folders.add(path.substring(0, slash + 1));
             }
         }
-        List<TableFormat> formats = glob.format() == SourceSpec.Format.CSV ? List.of(SPARK_STREAM) : TABLE_FORMATS;
+        List<TableFormat> formats = glob.format().isText() ? List.of(SPARK_STREAM) : TABLE_FORMATS;
         Parallel.map(
                         formats,
                         threads,

@@ -2,36 +2,36 @@ package reckon.input.table;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.table.TableFile.PartitionDeletes;
 import reckon.plan.Json;
-import reckon.plan.Source;
+import reckon.plan.Pinning;
 
 /**
  * Thousands of data files can share thousands of files of deletes. So a source lists each of those once, numbered by its first
  * use, and a data file names ranges of the numbers.
  */
 public final class SharedDeletes {
-    private static final String KEY = "deletes.";
 
     public record Range(int start, int end) {}
 
     /** @param dataFile as the files of deletes spell it */
     public record Use(String dataFile, List<Range> numbers) {
-        List<TableFile.Deletes> in(Source source) {
+        List<TableFile.Deletes> in(Pinning.Snapshot table) {
             return numbers.stream()
                     .flatMapToInt(range -> IntStream.range(range.start(), range.end()))
-                    .mapToObj(number -> Json.TEXT.readValue(source.dialect().get(KEY + number), PartitionDeletes.class))
+                    .mapToObj(
+                            number -> Json.TEXT.readValue(table.sharedDeletes().get(number), PartitionDeletes.class))
                     .map(file -> new TableFile.Deletes(file.path(), file.bytes(), dataFile, null))
                     .toList();
         }
     }
 
-    private final Map<PartitionDeletes, Integer> numbers = new HashMap<>();
+    private final Map<PartitionDeletes, Integer> numbers = new LinkedHashMap<>();
 
     @Nullable
     Use useBy(TableFile file) {
@@ -46,7 +46,7 @@ public final class SharedDeletes {
         return ranges.isEmpty() ? null : new Use(file.location(), ranges);
     }
 
-    void addTo(Map<String, String> dialect) {
-        numbers.forEach((file, number) -> dialect.put(KEY + number, Json.TEXT.writeValueAsString(file)));
+    List<String> packed() {
+        return numbers.keySet().stream().map(Json.TEXT::writeValueAsString).toList();
     }
 }

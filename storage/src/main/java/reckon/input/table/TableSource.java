@@ -26,18 +26,17 @@ import reckon.input.site.Origin;
 import reckon.plan.Expr;
 import reckon.plan.Json;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec;
-import reckon.plan.night.InputRecord;
 
 /**
  * Pins one snapshot of a table as a source of Parquet files. Its metadata file and its files of deletes are pinned too,
  * without pieces to scan. So the run's record names the snapshot, and another snapshot is another input.
  */
 public final class TableSource {
-    private static final String EXTRAS = "table.";
 
     /** @param constants SQL for the columns that the file lacks, by {@link Layout#keyOf key} */
     public record Extras(
@@ -45,12 +44,14 @@ public final class TableSource {
         private static final Extras NONE = new Extras(new TreeMap<>(), List.of(), null);
 
         public static Extras of(Source source, int file) {
-            String json = source.dialect().get(EXTRAS + file);
+            String json = source.pinning() instanceof Pinning.Snapshot table
+                    ? table.extras().get(file)
+                    : null;
             return json == null ? NONE : Json.TEXT.readValue(json, Extras.class);
         }
 
         public List<TableFile.Deletes> allDeletesIn(Source source) {
-            return shared == null ? deletes : Lists.join(deletes, shared.in(source));
+            return shared == null ? deletes : Lists.join(deletes, shared.in((Pinning.Snapshot) source.pinning()));
         }
     }
 
@@ -64,7 +65,6 @@ public final class TableSource {
         this.database = database;
         folder = new TableFolder(input);
         Map<String, String> options = new TreeMap<>(spec.options());
-        options.remove(SourceSpec.TABLE);
         options.replaceAll((_, sql) -> database.text(sql));
         snapshot = tables.open(spec.globs().getFirst(), options, folder);
         Layout.checkDistinct(Lists.map(snapshot.fields(), TableField::name), snapshot.metadataFile());
@@ -76,7 +76,7 @@ public final class TableSource {
 
     /** Its columns, and no file. */
     public Source outline() {
-        return new Source(spec, fields(Map.of()), List.of(), new TreeMap<>());
+        return new Source(spec, fields(Map.of()), List.of(), Pinning.NONE);
     }
 
     /** Only the files that may hold a passing row are opened. */
@@ -87,11 +87,7 @@ public final class TableSource {
                 throw new ReckonException(DATA, file.path() + " is in its table twice, so its rows would be too.");
             }
         }
-        SourceSpec data = new SourceSpec(
-                SourceSpec.Format.PARQUET,
-                List.copyOf(listed.keySet()),
-                new TreeMap<>(Map.of(SourceSpec.TABLE, "true", "union_by_name", "true", "hive_partitioning", "false")),
-                false);
+        SourceSpec data = new SourceSpec.TableFiles(List.copyOf(listed.keySet()));
         Survey survey = folder.input().shared().survey(new SurveyRequest(folder.root(), data));
         List<AgreedFile> found = AgreedFile.of(List.of(survey), List.of());
         AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true);
@@ -110,8 +106,7 @@ public final class TableSource {
             files.add(new AgreedFile(file, stored.times(), stored.origin(), layout));
         }
         files.sort(Comparator.comparing(file -> file.file().path()));
-        SortedMap<String, String> dialect = Pins.dialectOf(files, new ReadOptions(data, database), false);
-        dialect.put(InputRecord.TABLE + snapshot.name(), snapshot.metadataFile());
+        SortedMap<Integer, String> allExtras = new TreeMap<>();
         SharedDeletes shared = new SharedDeletes();
         for (int index = 0; index < files.size(); index++) {
             TableFile file = listed.get(files.get(index).file().path());
@@ -119,11 +114,16 @@ public final class TableSource {
                     ? Extras.NONE
                     : extrasOf(file, files.get(index).layout(), imported.contains(file.path()), shared);
             if (!extras.equals(Extras.NONE)) {
-                dialect.put(EXTRAS + index, Json.TEXT.writeValueAsString(extras));
+                allExtras.put(index, Json.TEXT.writeValueAsString(extras));
             }
         }
-        shared.addTo(dialect);
-        return new Source(spec, fields(bytesByColumn(survey)), Lists.map(files, AgreedFile::file), dialect);
+        Pinning pinning = new Pinning.Snapshot(
+                Pins.indexOf(files, new ReadOptions(data, database), false),
+                snapshot.name(),
+                snapshot.metadataFile(),
+                allExtras,
+                shared.packed());
+        return new Source(spec, fields(bytesByColumn(survey)), Lists.map(files, AgreedFile::file), pinning);
     }
 
     private Layout resolve(Layout stored, String path) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.Input;
 import reckon.input.InputFixture;
+import reckon.plan.Format;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
@@ -53,8 +54,7 @@ class CatalogTest extends InputFixture {
     @Test
     void aGlobWithoutAFileIsNamed() throws Exception {
         input.copy("SELECT 1", "a.parquet");
-        SourceSpec two =
-                new SourceSpec(SourceSpec.Format.PARQUET, List.of("a.parquet", "b/*.parquet"), new TreeMap<>(), false);
+        SourceSpec two = new SourceSpec.Files(Format.PARQUET, List.of("a.parquet", "b/*.parquet"), new TreeMap<>());
         assertFails(USAGE, () -> input.pin(two), "No file matches 'b/*.parquet'");
         assertFails(USAGE, () -> input.pin("a.parquet", "file_row_number", "true"), "file_row_number");
     }
@@ -158,7 +158,7 @@ class CatalogTest extends InputFixture {
     @Test
     void aPublishedTableIsEmptyBeforeItsFirstRunIfItsColumnsAreGiven() throws Exception {
         SortedMap<String, String> options = new TreeMap<>();
-        SourceSpec spec = new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/lines/*.parquet"), options, true);
+        SourceSpec spec = SourceSpec.inWarehouse(List.of("*/lines/*.parquet"), options);
         assertFails(USAGE, () -> input.pin(spec), "*/lines/*.parquet", "columns = ");
         options.put("columns", "{id: 'INTEGER'}");
         assertThat(Input.schema(input.pin(spec))).containsExactly("id INTEGER");

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.InputFixture;
+import reckon.plan.Format;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
@@ -31,11 +32,10 @@ class CopiesTest extends InputFixture {
     private List<String> admitted(boolean listed, Map<String, String> options, String... globs) {
         String root = input.root.toString();
         try (Catalog catalog = Catalog.shared(input.site, root, root)) {
-            Source source = catalog.pin(new SourceSpec(
-                    globs[0].endsWith(".parquet") ? SourceSpec.Format.PARQUET : SourceSpec.Format.CSV,
+            Source source = catalog.pin(new SourceSpec.Files(
+                    globs[0].endsWith(".parquet") ? Format.PARQUET : Format.CSV,
                     List.of(globs),
-                    new TreeMap<>(options),
-                    false));
+                    new TreeMap<>(options)));
             catalog.refuseCopies(source, listed, _ -> true, new InputFiles(root, input.site, new TreeMap<>()));
             return source.files().stream().map(Source.PinnedFile::path).toList();
         }

@@ -19,6 +19,7 @@ import reckon.input.InputFixture;
 import reckon.input.site.LocalSite;
 import reckon.input.store.BucketStore;
 import reckon.input.store.FolderStore;
+import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -160,7 +161,7 @@ class IncompleteDeliveryTest extends InputFixture {
                 Catalog catalog = Catalog.shared(site, root, "")) {
             catalog.recall(() -> ofEarlierRun);
             List<Source> sources =
-                    List.of(catalog.pin(new SourceSpec(SourceSpec.Format.CSV, List.of(globs), new TreeMap<>(), false)));
+                    List.of(catalog.pin(new SourceSpec.Files(Format.CSV, List.of(globs), new TreeMap<>())));
             new Delivery(new InputFiles(root, site, new TreeMap<>()), List.of())
                     .requireAsListed(sources, catalog.checksumsBeside(sources));
             return Lists.map(sources.getFirst().files(), Source.PinnedFile::path);

@@ -333,7 +333,7 @@ class InputFilesTest {
                 small.spec(),
                 Lists.map(small.fields(), field -> new Source.Field(field.name(), field.type(), 1L << 40)),
                 small.files(),
-                small.dialect());
+                small.pinning());
         String root = input.root.toString();
         Scanner scan = Scanner.open(
                 root, source, Input.pieces(source), Input.columns(source, "i"), List.of(), input.queries, true);

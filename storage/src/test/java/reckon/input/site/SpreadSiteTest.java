@@ -63,11 +63,7 @@ class SpreadSiteTest extends InputFixture {
 
     @Test
     void aShareOfATableNamesOnlyItsOwnFiles() {
-        var table = new SourceSpec(
-                SourceSpec.Format.PARQUET,
-                List.of("own.parquet", "other.parquet"),
-                new TreeMap<>(Map.of(SourceSpec.TABLE, "true")),
-                false);
+        var table = new SourceSpec.TableFiles(List.of("own.parquet", "other.parquet"));
         var own = InputSite.ListedFile.of(new Store.Entry("own.parquet", 9, 0, ""));
         assertThat(new SurveyRequest("in", table).of(List.of(own)).toString())
                 .contains("own.parquet")

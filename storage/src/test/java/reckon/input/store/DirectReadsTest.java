@@ -137,7 +137,7 @@ class DirectReadsTest extends InputFixture {
         assertThat(PageCache.canKeep(shared, Input.columns(shared), bytes - 1)).isFalse();
 
         var onTwo = new Source.PinnedFile("a.parquet", bytes, "", 1000, 1, List.of("m1", "m2"));
-        Source spread = new Source(shared.spec(), shared.fields(), List.of(onTwo), shared.dialect());
+        Source spread = new Source(shared.spec(), shared.fields(), List.of(onTwo), shared.pinning());
         assertThat(PageCache.canKeep(spread, Input.columns(spread), bytes - 1)).isTrue();
         assertThat(PageCache.canKeep(spread, Input.columns(spread), bytes / 3)).isFalse();
     }

@@ -15,6 +15,7 @@ import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.planner.Rule;
@@ -55,7 +56,7 @@ public record LookUpClaims(List<Source> sources, Context context, Context.Site s
     }
 
     public static Pipeline apply(Pipeline pipeline, Context context) {
-        if (pipeline.sources().stream().noneMatch(source -> source.spec().readsClaims())) {
+        if (pipeline.sources().stream().noneMatch(source -> source.spec() instanceof SourceSpec.Claimed)) {
             return pipeline;
         }
         Estimator estimator = context.estimator(pipeline);
@@ -108,7 +109,7 @@ public record LookUpClaims(List<Source> sources, Context context, Context.Site s
                 .filter(file -> file.path().equals(Claims.UNSORTED))
                 .mapToLong(Source.PinnedFile::rows)
                 .sum();
-        return source.spec().readsClaims()
+        return source.spec() instanceof SourceSpec.Claimed
                 && source.rows() > 0
                 && unsorted * context.options.cluster().slots() <= (double) JOIN_TO_LOOKUP * source.rows();
     }

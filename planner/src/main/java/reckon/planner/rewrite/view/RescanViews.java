@@ -8,6 +8,7 @@ import reckon.plan.Assignment;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
+import reckon.plan.SourceSpec;
 import reckon.planner.Rule;
 import reckon.planner.rewrite.Context;
 import reckon.planner.rewrite.Prices;
@@ -59,7 +60,7 @@ public final class RescanViews {
         // Only a reader that has the scan to itself can look claims up instead.
         if (body.operators()
                 .anyMatch(rel -> rel instanceof Rel.Scan scan
-                        && pipeline.sources().get(scan.source()).spec().readsClaims())) {
+                        && pipeline.sources().get(scan.source()).spec() instanceof SourceSpec.Claimed)) {
             return true;
         }
         double apart = pipeline.steps().stream()
