@@ -17,6 +17,8 @@ a struct's field, that such a table has and its source lacks. The name in the er
 A wrong yes only puts the refusal off until the turn. The cost is that a failed binding decodes the plans of the open runs that write under its paths, and that such a report holds up later runs, as below.
 My first version took every new word of a column's type for a field. An independent tester (a model) showed that `HUGEINT`, which a sum is only in the plan, then queued any report with a wrong argument, since DuckDB's candidates name that type.
 
+The request's words have since replaced the error's: see [a straight admission](../straight-admission.md).
+
 **Open: it holds up later runs.** All of its paths are now known at admission, so it could let runs pass that write under none of them. That was not built. Its tables, series and indexes
 would still be unknown to the ledger, whose rules against a second bill judge a pipeline's first index by the open runs before it.
 
