@@ -43,7 +43,7 @@ No other path plans or logs more. This was read from the code, and not timed.
 |---|---|
 | Whether to advise a new ticket after "Cancelled" | The cause `Ticket.Ended` |
 | Whether a repeat no longer binds (by nesting, not text) | The cause `NoLongerBinds` |
-| Whether a reader waits for a column | The cause `Planning.Unbound`, and the words of the request |
+| Whether a reader waits for a column | The cause `Unbound`, and the words of the request |
 
 For the column I first meant to give the binder's error a field with the missing name. But DuckDB has many wordings for it (a column, a qualifier, `USING`, `EXCLUDE`, a struct's key, an alias of the same name), so
 a typed error would only have been a list of patterns in another module, and each missed one a false refusal. Now a request waits if binding itself has failed, and its SQL or variables name a column that an open run is the first to publish.

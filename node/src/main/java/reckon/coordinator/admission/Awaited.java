@@ -7,6 +7,7 @@ import java.util.Set;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.PublishedView;
+import reckon.coordinator.planning.Unbound;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
@@ -30,7 +31,8 @@ record Awaited(Majority majority, PublishedRuns seen, PublishedView view) {
         List<Run> open = openBefore(submission.key());
         return !view.awaitedFrom(open).isEmpty()
                 || onlyReadsOneOf(view.indexesAwaitedFrom(open), submission.request())
-                || new AwaitedColumns(majority, view, failure.getMessage()).mayComeFrom(open);
+                || (failure.getCause() instanceof Unbound
+                        && new AwaitedColumns(majority, view, submission.request()).mayComeFrom(open));
     }
 
     /** The runs that a new one of this key would come after, and that its plan has not seen. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reckon.api.PipelineRequest;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.records.AdmittedPlan;
@@ -18,11 +19,10 @@ import reckon.sql.Types;
 
 /**
  * Tells a reader that lacks only what an open run is the first to publish from one with a mistake, which is refused at once.
+ * It is such a reader if it names one of those columns, or if the run has no plan yet.
  * A wrong yes only puts the refusal off until the reader's turn.
- *
- * @param error with which binding has failed
  */
-record AwaitedColumns(Majority majority, PublishedView view, String error) {
+record AwaitedColumns(Majority majority, PublishedView view, PipelineRequest request) {
     boolean mayComeFrom(List<Run> open) {
         return open.stream().anyMatch(this::mayComeFrom);
     }
@@ -35,7 +35,7 @@ record AwaitedColumns(Majority majority, PublishedView view, String error) {
                         .map(tables -> reads.stream()
                                 .flatMap(read -> newNamesIn(tables, read))
                                 .anyMatch(this::isNamed))
-                        .orElseGet(() -> isNamed("column"));
+                        .orElse(true);
     }
 
     private static Stream<String> newNamesIn(List<StagePlan.Table> tables, PublishedView.Columns read) {
@@ -78,7 +78,7 @@ record AwaitedColumns(Majority majority, PublishedView view, String error) {
         return Pattern.compile(
                         "(?<!\\w)" + Pattern.quote(name) + "(?!\\w)",
                         Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS)
-                .matcher(error)
+                .matcher(request.sql() + " " + request.variables().values())
                 .find();
     }
 }

@@ -175,7 +175,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     : bound;
         } catch (ReckonException e) {
             delivery.requireListedFiles();
-            throw catalog.explain(e, request.sql());
+            throw Unbound.mark(catalog.explain(e, request.sql()));
         }
     }
 
