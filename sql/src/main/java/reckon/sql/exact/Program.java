@@ -43,7 +43,10 @@ public final class Program {
     }
 
     private static Values unary(Values operand, UnaryOperator<Amount> step) {
-        return row -> operand.at(row) instanceof Amount a ? step.apply(a) : null;
+        return row -> {
+            Amount a = operand.at(row);
+            return a == null ? null : step.apply(a);
+        };
     }
 
     private static Values binary(String word, Values left, Values right) {
@@ -54,14 +57,8 @@ public final class Program {
             case "/" -> strict(left, right, Amount::over);
             case "%" -> strict(left, right, Amount::remainder);
             case "compare" -> strict(left, right, (a, b) -> Amount.decimal(a.compare(b), 0));
-            case "//" ->
-                row -> left.at(row) instanceof Amount a && right.at(row) instanceof Amount b && b.signum() != 0
-                        ? a.over(b)
-                        : null;
-            case "nullif" ->
-                row -> left.at(row) instanceof Amount a && !(right.at(row) instanceof Amount b && a.compare(b) == 0)
-                        ? a
-                        : null;
+            case "//" -> strict(left, row -> nullIf(right.at(row), Amount.decimal(0, 0)), Amount::over);
+            case "nullif" -> row -> nullIf(left.at(row), right.at(row));
             case "least" -> row -> extreme(left.at(row), right.at(row), -1);
             case "greatest" -> row -> extreme(left.at(row), right.at(row), 1);
             default -> {
@@ -74,7 +71,15 @@ public final class Program {
     }
 
     private static Values strict(Values left, Values right, BinaryOperator<Amount> step) {
-        return row -> left.at(row) instanceof Amount a && right.at(row) instanceof Amount b ? step.apply(a, b) : null;
+        return row -> {
+            Amount a = left.at(row);
+            Amount b = right.at(row);
+            return a == null || b == null ? null : step.apply(a, b);
+        };
+    }
+
+    private static @Nullable Amount nullIf(@Nullable Amount a, @Nullable Amount b) {
+        return a != null && b != null && a.compare(b) == 0 ? null : a;
     }
 
     private static @Nullable Amount extreme(@Nullable Amount a, @Nullable Amount b, int side) {
