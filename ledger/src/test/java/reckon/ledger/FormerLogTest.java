@@ -83,7 +83,9 @@ class FormerLogTest {
                 "0.12.0",
                 "format-7",
                 "0.13.0",
-                "0.14.0"
+                "0.14.0",
+                "0.15.0",
+                "format-8"
             })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
@@ -245,6 +247,23 @@ class FormerLogTest {
             assertThat(log.view().amendments())
                     .flatExtracting(Amendment.Batch::amendments)
                     .containsExactly(new Amendment.Skipped("fees-1", "ids", scope));
+        }
+    }
+
+    @Test
+    void theProvenanceAndTheIndexedTablesOfFormat8AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("format-8");
+        for (Log log : List.of(fromSnapshot("format-8", entries), replay(entries))) {
+            PublishedRuns published = log.view().published();
+            assertThat(published.all())
+                    .filteredOn(run -> !published.stale().of(run).isEmpty())
+                    .extracting(Run::key)
+                    .containsExactly("night-5");
+            assertThat(published.find("night-4-b").orElseThrow().profile().provenance().accepted())
+                    .isEqualTo(Map.of("night-3", List.of("balance")));
+            assertThat(published.indexes().entriesOf("nights"))
+                    .extracting(entry -> entry.claims().table())
+                    .containsOnly("moves");
         }
     }
 

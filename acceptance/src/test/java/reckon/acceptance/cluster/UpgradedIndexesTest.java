@@ -3,6 +3,9 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
+import reckon.plan.Lists;
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +41,28 @@ class UpgradedIndexesTest {
                                     shown.path("runs")))
                     .containsExactly("billing night-* 3");
         }
+    }
+
+    /** make-carried.sh made it: four nights of 100, of which the second was then corrected to 10. */
+    @Test
+    void oldNightsGoStaleOnlyByANewCorrection() throws IOException {
+        try (var _ = UpgradeTest.unpack("carried-0.15.0", folder);
+                RunningCluster cluster = new RunningCluster(folder)) {
+            assertThat(cluster.status().findValues("stale")).isEmpty();
+            assertThat(table(carry(cluster, 2, "night-2-c", "--replaces", "night-2-b").expect(0).json(), "balance"))
+                    .containsExactly("2,150");
+            assertThat(carry(cluster, 5, "night-5").expect(2).err())
+                    .containsSubsequence("--replaces 'night-3'", "--replaces 'night-4'");
+            carry(cluster, 3, "night-3-b", "--replaces", "night-3").expect(0);
+            carry(cluster, 4, "night-4-b", "--replaces", "night-4").expect(0);
+            assertThat(table(carry(cluster, 5, "night-5").expect(0).json(), "balance"))
+                    .containsExactly("5,300");
+        }
+    }
+
+    private Reckon.Result carry(RunningCluster cluster, int night, String key, Object... options) {
+        List<Object> words = List.of("run", folder.resolve("night.sql"), "--input", cluster.input(), "--key", key, "--set", "n=" + night, "--set", "amount=50");
+        return cluster.call(Lists.join(words, List.of(options)).toArray());
     }
 
     private Reckon.Result run(RunningCluster cluster, String pipeline, int day, String key) {
