@@ -259,7 +259,12 @@ class FormerLogTest {
                     .filteredOn(run -> !published.stale().of(run).isEmpty())
                     .extracting(Run::key)
                     .containsExactly("night-5");
-            assertThat(published.find("night-4-b").orElseThrow().profile().provenance().accepted())
+            assertThat(published
+                            .find("night-4-b")
+                            .orElseThrow()
+                            .profile()
+                            .provenance()
+                            .accepted())
                     .isEqualTo(Map.of("night-3", List.of("balance")));
             assertThat(published.indexes().entriesOf("nights"))
                     .extracting(entry -> entry.claims().table())

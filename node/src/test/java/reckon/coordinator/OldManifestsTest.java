@@ -31,7 +31,7 @@ class OldManifestsTest {
                 "release-0.12.0/warehouse",
                 "release-0.13.0/warehouse",
                 "release-0.14.0/warehouse",
-"release-0.15.0/warehouse"
+                "release-0.15.0/warehouse"
             })
     void aSoundWarehouseIsRecovered(String stored) throws Exception {
         try (Keeper rebuilt = Keeper.founding(root.resolve("ledger"), copyOf(stored))) {

@@ -3,16 +3,16 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
-import reckon.plan.Lists;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Lists;
 
 /** Goes on with local clusters that have an index, a skip and namespaces. make-indexed.sh, beside the archives, made them. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -49,7 +49,11 @@ class UpgradedIndexesTest {
         try (var _ = UpgradeTest.unpack("carried-0.15.0", folder);
                 RunningCluster cluster = new RunningCluster(folder)) {
             assertThat(cluster.status().findValues("stale")).isEmpty();
-            assertThat(table(carry(cluster, 2, "night-2-c", "--replaces", "night-2-b").expect(0).json(), "balance"))
+            assertThat(table(
+                            carry(cluster, 2, "night-2-c", "--replaces", "night-2-b")
+                                    .expect(0)
+                                    .json(),
+                            "balance"))
                     .containsExactly("2,150");
             assertThat(carry(cluster, 5, "night-5").expect(2).err())
                     .containsSubsequence("--replaces 'night-3'", "--replaces 'night-4'");
@@ -61,7 +65,17 @@ class UpgradedIndexesTest {
     }
 
     private Reckon.Result carry(RunningCluster cluster, int night, String key, Object... options) {
-        List<Object> words = List.of("run", folder.resolve("night.sql"), "--input", cluster.input(), "--key", key, "--set", "n=" + night, "--set", "amount=50");
+        List<Object> words = List.of(
+                "run",
+                folder.resolve("night.sql"),
+                "--input",
+                cluster.input(),
+                "--key",
+                key,
+                "--set",
+                "n=" + night,
+                "--set",
+                "amount=50");
         return cluster.call(Lists.join(words, List.of(options)).toArray());
     }
 

@@ -15,6 +15,8 @@ import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.Manual;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
@@ -145,12 +147,15 @@ class RebuiltClaimsTest {
         }
     }
 
-    @Test
-    void aNightIsRebuiltWithoutACorrectionThatCameWhileItRan(@TempDir Path folder) throws IOException {
+    /** It does not see a further run that is published meanwhile, but a correction makes it start again. */
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 1"})
+    void aNightIsRebuiltAsItRanThoughItsHoldsChangedMeanwhile(boolean corrects, String billed, @TempDir Path folder)
+            throws IOException {
         try (RunningCluster cluster = new RunningCluster(folder, TWO_SLOTS)) {
             cluster.writeInput("in.parquet", "FROM range(1, 4) t(id)");
             long rows = 5_000_000;
-            while (!isCorrectedMeanwhile(cluster, rows)) {
+            while (!holdsChangeMeanwhile(cluster, rows, corrects)) {
                 rows *= 2;
             }
             cluster.call("retire", "night-" + rows, "--forget").expect(0);
@@ -171,7 +176,7 @@ class RebuiltClaimsTest {
                                     .expect(0)
                                     .json(),
                             "seen"))
-                    .containsExactly("2", "3");
+                    .containsExactly(billed, "3");
         }
     }
 
@@ -234,14 +239,16 @@ class RebuiltClaimsTest {
                 "seen");
     }
 
-    /** The longer its check, the likelier the correction is in time. */
-    private static boolean isCorrectedMeanwhile(RunningCluster cluster, long rows) throws IOException {
+    /** The longer its check, the likelier the change is in time. */
+    private static boolean holdsChangeMeanwhile(RunningCluster cluster, long rows, boolean corrects)
+            throws IOException {
         String holds = "holds-" + rows;
         cluster.run(holds + "-a", "CREATE TABLE holds AS SELECT 1 AS id").expect(0);
         submit(cluster, "night-" + rows, nightOf(rows), "running", "published");
-        cluster.run(holds + "-b", "CREATE TABLE holds AS SELECT 2 AS id", "--replaces", holds + "-a")
+        Object[] options = corrects ? new Object[] {"--replaces", holds + "-a"} : new Object[0];
+        cluster.run(holds + "-b", "CREATE TABLE holds AS SELECT 2 AS id", options)
                 .expect(0);
-        boolean wasInTime = stateOf(cluster, "night-" + rows).equals("running");
+        boolean wasInTime = List.of("queued", "running").contains(stateOf(cluster, "night-" + rows));
         cluster.run("night-" + rows, nightOf(rows)).expect(0);
         return wasInTime;
     }
