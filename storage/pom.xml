@@ -103,7 +103,7 @@
                 <include>reckon/s3/LocalS3*</include>
                 <include>reckon/s3/FaultyProxy*</include>
                 <include>reckon/testing/*</include>
-                <include>META-INF/services/*</include>
+                <include>META-INF/services/org.*</include>
               </includes>
             </configuration>
           </execution>

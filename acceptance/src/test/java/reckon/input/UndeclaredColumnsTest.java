@@ -213,7 +213,7 @@ class UndeclaredColumnsTest {
     private Pipeline admit(String sql) {
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, engine.input().toString(), "")) {
-            catalog.recall(() -> earlierInput);
+            catalog.input().recall(() -> earlierInput);
             Pipeline bound =
                     Binder.bind("a.sql", sql, new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
             catalog.requireDeclared(bound, ReadFields.of(bound), sql);

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.net.Credentials;
 import reckon.plan.ReckonException;
 

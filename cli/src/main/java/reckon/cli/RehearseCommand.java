@@ -14,7 +14,7 @@ import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.member.Ports;
 import reckon.coordinator.rehearsal.Rehearsal;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.coordinator.member.Ports;
-import reckon.input.store.Scratch;
+import reckon.input.Scratch;
 import reckon.net.Address;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;

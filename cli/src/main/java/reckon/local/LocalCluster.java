@@ -23,7 +23,7 @@ import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
 import reckon.coordinator.custody.Founding;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.local.Readiness.Need;
 import reckon.net.Address;
 import reckon.net.Certificates;

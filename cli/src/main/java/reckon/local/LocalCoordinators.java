@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
 

@@ -15,7 +15,7 @@ import reckon.columns.RowFilter;
 import reckon.columns.Values;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
-import reckon.input.catalog.ClaimSource;
+import reckon.input.published.ClaimSource;
 import reckon.input.scan.Scanner;
 import reckon.operators.BatchSort;
 import reckon.plan.Column;

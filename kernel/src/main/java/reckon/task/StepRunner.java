@@ -7,7 +7,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Router;
-import reckon.input.catalog.CsvHints;
+import reckon.input.catalog.Hints;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Stage;
@@ -42,7 +42,7 @@ final class StepRunner {
             }
             // Whatever a cancelled attempt met, such as blocks that were dropped under it, must not fail the run.
             attempt.checkWanted();
-            throw CsvHints.ofCast(
+            throw Hints.ofCast(
                     Failures.explain(e, task.failedStep()), attempt.plan().sources());
         }
     }

@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import reckon.coordinator.member.Ports;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.peers.Role;

@@ -31,7 +31,7 @@ import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.planning.ClusterPlanning;
 import reckon.coordinator.rehearsal.Rehearsal;
 import reckon.gate.GateMessage;
-import reckon.input.store.Scratch;
+import reckon.input.Scratch;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Witness;

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Function;
 import reckon.input.Parallel;
-import reckon.input.site.InputSite;
+import reckon.input.format.Sample;
 import reckon.plan.Expr;
 import reckon.plan.Source;
 import reckon.planner.Statistics;
@@ -37,7 +37,7 @@ public final class SampledStatistics implements Statistics, AutoCloseable {
     }
 
     /** @param sample as for {@link SampleTables} */
-    public static SampledStatistics open(List<Source> sources, Function<Source, List<InputSite.Sample>> sample) {
+    public static SampledStatistics open(List<Source> sources, Function<Source, List<Sample>> sample) {
         SampleTables tables = new SampleTables(sample);
         try {
             return new SampledStatistics(sources, tables::of, tables::close);

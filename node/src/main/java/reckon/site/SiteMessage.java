@@ -2,7 +2,10 @@ package reckon.site;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.pin.PublishedFile;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
 import reckon.plan.ReckonException;
@@ -16,7 +19,7 @@ public sealed interface SiteMessage {
     /** @param warehouse whose staging is no input */
     record AskSurvey(long id, String warehouse, List<InputSite.SurveyRequest> requests) implements SiteMessage {}
 
-    record AskSample(long id, String warehouse, InputSite.SampleRequest request) implements SiteMessage {}
+    record AskSample(long id, String warehouse, SampleRequest request) implements SiteMessage {}
 
     record AskInspection(long id, String warehouse, Inspection inspection) implements SiteMessage {}
 
@@ -27,9 +30,9 @@ public sealed interface SiteMessage {
 
     record Inspected(long id, List<Inspection.Found> found) implements SiteMessage {}
 
-    record Surveyed(long id, List<InputSite.Survey> surveys) implements SiteMessage {}
+    record Surveyed(long id, List<Survey> surveys) implements SiteMessage {}
 
-    record Sampled(long id, InputSite.Sample sample) implements SiteMessage {}
+    record Sampled(long id, Sample sample) implements SiteMessage {}
 
     /** The answer will come, since more files have been read. */
     record Advancing(long id) implements SiteMessage {}

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.input.scan.Vouchers;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.Stage;

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.checks.WorkerReads;
 import reckon.coordinator.commit.Housekeeping;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.PublishedFile;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Publication;

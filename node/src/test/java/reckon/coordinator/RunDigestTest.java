@@ -22,7 +22,7 @@ import reckon.coordinator.admission.RunDigest;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.InputFiles;
+import reckon.input.delivery.InputFiles;
 import reckon.input.site.LocalSite;
 import reckon.input.site.SpreadSite;
 import reckon.plan.index.IndexUse;

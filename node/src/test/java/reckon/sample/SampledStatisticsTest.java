@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import reckon.input.site.InputSite;
-import reckon.input.store.Scratch;
+import reckon.input.Scratch;
+import reckon.input.format.Sample;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Format;
@@ -58,9 +58,9 @@ class SampledStatisticsTest {
                                 + Sql.literal(files.getLast().toString()));
             }
         }
-        List<InputSite.Sample> samples = new ArrayList<>();
+        List<Sample> samples = new ArrayList<>();
         for (Path file : files) {
-            samples.add(new InputSite.Sample(InputSite.Sample.Form.PARQUET, Files.readAllBytes(file), new TreeMap<>()));
+            samples.add(new Sample(Sample.Form.PARQUET, Files.readAllBytes(file), new TreeMap<>()));
         }
         List<Source> sources = List.of(source(ROWS), source(0));
         statistics = SampledStatistics.open(sources, source -> source.rows() == 0 ? List.of() : samples);

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.plan.Format;
 import reckon.plan.Pinning;
 import reckon.plan.Rel;

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.net.Credentials;
 import reckon.plan.Edge;
 import reckon.plan.TaskPorts;

@@ -16,7 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
-import reckon.input.store.InputRoots;
+import reckon.input.site.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;

@@ -14,11 +14,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Pinning {
     Pinning NONE = new Outline(false);
 
-    /** As in {@link Source#guessesIntegers}. */
-    default boolean guessesIntegers() {
-        return false;
-    }
-
     /** Only its columns are known. */
     record Outline(boolean guessesIntegers) implements Pinning {}
 

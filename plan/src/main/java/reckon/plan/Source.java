@@ -60,7 +60,8 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
 
     /** Whether a column is an integer only because tonight's values are, and so may hold codes such as 012. */
     public boolean guessesIntegers() {
-        return pinning.guessesIntegers();
+        return (pinning instanceof Pinning.Delivered files && files.guessesIntegers())
+                || (pinning instanceof Pinning.Outline outline && outline.guessesIntegers());
     }
 
     public long storedBytes(String fieldName) {

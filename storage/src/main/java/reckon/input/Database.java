@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
-import reckon.input.store.Scratch;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Databases;

@@ -28,13 +28,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Queries;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.InputFiles;
-import reckon.input.catalog.PinnedCopies;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.delivery.InputFiles;
+import reckon.input.delivery.PinnedCopies;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.pin.PublishedFile;
 import reckon.input.scan.Scanner;
 import reckon.input.scan.Selection;
-import reckon.input.site.InputSite;
-import reckon.input.site.InputSite.Survey;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Inspection;
 import reckon.input.site.LocalSite;
@@ -434,7 +435,7 @@ class BucketInputTest extends InputFixture {
         }
 
         @Override
-        public CompletableFuture<Optional<InputSite.Sample>> sample(InputSite.SampleRequest request) {
+        public CompletableFuture<Optional<Sample>> sample(SampleRequest request) {
             throw new AssertionError();
         }
 

@@ -120,7 +120,7 @@ class FoldersTest extends InputFixture {
         input.write("a.csv/" + late, "");
         assertFails(DATA, () -> input.pin("a.csv"), late);
         try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
-            catalog.keepTo(Set.of("a.csv/north.csv"));
+            catalog.input().keepTo(Set.of("a.csv/north.csv"));
             assertThat(input.scan(catalog.pin(Input.spec("a.csv")))).containsExactly("1");
         }
     }

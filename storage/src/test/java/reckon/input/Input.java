@@ -21,7 +21,6 @@ import reckon.columns.Vectors;
 import reckon.input.catalog.Catalog;
 import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
-import reckon.input.store.Scratch;
 import reckon.plan.Column;
 import reckon.plan.Format;
 import reckon.plan.Json;

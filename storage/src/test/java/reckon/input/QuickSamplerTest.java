@@ -8,8 +8,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batches;
 import reckon.columns.Pages;
 import reckon.input.catalog.Catalog;
+import reckon.input.format.Sample;
 import reckon.input.scan.Sampling;
-import reckon.input.site.InputSite.Sample;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 

@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import reckon.input.pin.Pin;
+import reckon.input.format.Pin;
 import reckon.input.pin.Pins;
 import reckon.plan.Source;
 import reckon.sql.Sql;

@@ -14,7 +14,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.nights.FlippedBits;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.InputFiles;
+import reckon.input.delivery.InputFiles;
 import reckon.input.site.LocalSite;
 import reckon.input.store.BucketStore;
 import reckon.parquet.Checksums;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.input.pin.ReadHash;
+import reckon.input.store.ReadHash;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;

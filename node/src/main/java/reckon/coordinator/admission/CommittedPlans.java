@@ -42,7 +42,7 @@ public record CommittedPlans(Majority majority, Warehouse warehouse, RequestPlan
                 request,
                 submission.time(),
                 new PublishedView(published, warehouse, run.key(), request.replaces()),
-                catalog -> catalog.keepTo(sizes.keySet()),
+                catalog -> catalog.input().keepTo(sizes.keySet()),
                 new Laps(),
                 planning -> new Billing(request, planning));
         Map<String, Long> now = billing.files().values().stream().collect(toMap(PinnedFile::path, PinnedFile::bytes));

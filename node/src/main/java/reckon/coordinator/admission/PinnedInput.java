@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.coordinator.member.Absence;
 import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.PinnedCopies;
+import reckon.input.delivery.PinnedCopies;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.night.InputRecord;
@@ -57,16 +57,16 @@ public final class PinnedInput {
     /** A copy that was not pinned may be stale. It stays a late one, which is compared before it is read. */
     void narrow(Catalog catalog) {
         if (listing != null) {
-            catalog.keepWithin(listing);
+            catalog.input().keepWithin(listing);
         } else {
-            catalog.keepTo(files.keySet());
+            catalog.input().keepTo(files.keySet());
             catalog.keepKeyTypes(sources);
         }
         Map<String, Set<String>> copies = new HashMap<>();
         files.forEach((path, file) -> file.holders()
                 .forEach(machine ->
                         copies.computeIfAbsent(machine, _ -> new HashSet<>()).add(path)));
-        catalog.keepToCopies(copies);
+        catalog.input().keepToCopies(copies);
     }
 
     void requireHoldersAmong(Set<String> machines) {

@@ -12,7 +12,7 @@ import reckon.coordinator.planning.StrayCorrections;
 import reckon.coordinator.records.AdmittedPlan;
 import reckon.coordinator.records.InputVersions;
 import reckon.iceberg.catalog.Definitions;
-import reckon.input.catalog.PinnedCopies;
+import reckon.input.delivery.PinnedCopies;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;

@@ -6,8 +6,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.api.PipelineRequest;
-import reckon.input.catalog.FirstFingerprints;
-import reckon.input.catalog.InputFiles;
+import reckon.input.delivery.FirstFingerprints;
+import reckon.input.delivery.InputFiles;
 import reckon.plan.Json;
 import reckon.plan.Source.PinnedFile;
 

@@ -15,7 +15,7 @@ import reckon.coordinator.planning.ComparedRuns;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.planning.RequestPlanner;
 import reckon.coordinator.records.InputVersions;
-import reckon.input.catalog.Delivery;
+import reckon.input.delivery.Delivery;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;

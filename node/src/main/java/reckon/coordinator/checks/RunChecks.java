@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.coordinator.member.Majority;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.PublishedFile;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import reckon.input.Parallel;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.PublishedFile;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;

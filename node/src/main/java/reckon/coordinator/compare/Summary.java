@@ -13,9 +13,9 @@ import reckon.api.Differences.Shape;
 import reckon.api.Differences.Table;
 import reckon.coordinator.planning.ComparedRuns;
 import reckon.input.Database;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.Scratch;
+import reckon.input.pin.PublishedFile;
 import reckon.input.store.OpenFile;
-import reckon.input.store.Scratch;
 import reckon.input.store.Store;
 import reckon.ledger.Run;
 import reckon.ledger.Terms;
@@ -135,7 +135,7 @@ final class Summary {
             for (List<PublishedFile> table : runs.tablesOf(comparison)) {
                 for (PublishedFile file :
                         Lists.filter(table, each -> each.written().table().equals(TABLE))) {
-                    try (OpenFile open = staging.open(staging.find(file)
+                    try (OpenFile open = staging.open(staging.find(file.path(), file.written())
                             .orElseThrow(() -> new ReckonException(
                                     ReckonException.Kind.DATA, file.written().location() + " is gone.")))) {
                         copies.add(

@@ -27,7 +27,7 @@ import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.PublishedFile;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;

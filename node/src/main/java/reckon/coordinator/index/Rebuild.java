@@ -23,7 +23,7 @@ import reckon.coordinator.admission.Variables;
 import reckon.coordinator.planning.EarlierInput;
 import reckon.coordinator.records.InputVersions;
 import reckon.iceberg.scan.IcebergTables;
-import reckon.input.catalog.PinnedCopies;
+import reckon.input.delivery.PinnedCopies;
 import reckon.ledger.Indexes;
 import reckon.ledger.Run;
 import reckon.plan.Column;

@@ -24,16 +24,16 @@ import reckon.coordinator.running.SchedulerHost;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.Delivery;
 import reckon.input.catalog.Disputes;
-import reckon.input.catalog.EarlyVouchers;
-import reckon.input.catalog.InputFiles;
+import reckon.input.delivery.Delivery;
+import reckon.input.delivery.EarlyVouchers;
+import reckon.input.delivery.InputFiles;
+import reckon.input.site.InputRoots;
 import reckon.input.site.InputSite;
 import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.InputPlace;
-import reckon.input.store.InputRoots;
 import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
@@ -154,14 +154,15 @@ public final class ClusterPlanning {
                         warehouse)
                 : Catalog.shared(spread, request.root(), warehouse);
         recall(catalog, () -> EarlierInput.recordOf(majority, records, request.usedKey()));
-        catalog.remember(disputes);
+        catalog.input().remember(disputes);
         return catalog;
     }
 
     private static void recall(Catalog catalog, Supplier<Optional<InputRecord>> earlier) {
-        catalog.recall(() -> earlier.get()
-                .map(record -> Lists.map(record.files(), InputRecord.File::path))
-                .orElse(List.of()));
+        catalog.input()
+                .recall(() -> earlier.get()
+                        .map(record -> Lists.map(record.files(), InputRecord.File::path))
+                        .orElse(List.of()));
         catalog.readTablesWith(new IcebergTables(earlier));
     }
 

@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.coordinator.member.Majority;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.PublishedFile;
 import reckon.ledger.Run;
 import reckon.plan.Comparisons;
 import reckon.plan.Lists;

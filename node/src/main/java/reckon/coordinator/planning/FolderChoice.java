@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.KeyFolders;
-import reckon.input.catalog.KeyTypes;
+import reckon.input.folders.KeyFolders;
+import reckon.input.folders.KeyTypes;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -27,7 +27,7 @@ final class FolderChoice {
         this.spec = spec;
         this.folders = folders;
         this.catalog = catalog;
-        this.types = catalog.keyTypesOf(spec);
+        this.types = catalog.files(spec).keyTypes();
         this.needed = needed;
     }
 
@@ -38,7 +38,7 @@ final class FolderChoice {
                 .toList();
         for (String key : open) {
             values.put(key, types.valuesOf(key, folders));
-            catalog.typeKeys(spec, values);
+            catalog.files(spec).typeKeys(values);
         }
         return !open.isEmpty();
     }
@@ -49,8 +49,8 @@ final class FolderChoice {
             return Optional.empty();
         }
         values.putAll(KeyTypes.valuesIn(Lists.map(needed, KeyFolders::folderOf)));
-        catalog.typeKeys(spec, values);
-        return FolderBindings.unlessRefused(() -> catalog.example(spec, needed.getLast()));
+        catalog.files(spec).typeKeys(values);
+        return FolderBindings.unlessRefused(() -> catalog.files(spec).example(needed.getLast()));
     }
 
     /** Empty if no folder is ruled out, or all are. Folders of a type on which the filter fails stay. */

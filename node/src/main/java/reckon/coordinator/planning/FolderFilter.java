@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.catalog.HivePartitions;
-import reckon.input.catalog.KeyFolders;
+import reckon.input.folders.KeyFolders;
+import reckon.input.format.FolderKeys;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Json;
@@ -53,12 +53,12 @@ record FolderFilter(Expr filter, List<Source.Field> keys, Session session) {
     private static boolean isKnown(String folder, Source.Field key) {
         String spelled = KeyFolders.keysOf(folder).get(key.name());
         return spelled != null
-                && (HivePartitions.isNull(spelled) || textOf(folder, key).isPresent());
+                && (FolderKeys.isNull(spelled) || textOf(folder, key).isPresent());
     }
 
     private static Optional<String> textOf(String folder, Source.Field key) {
         return Optional.ofNullable(KeyFolders.keysOf(folder).get(key.name()))
-                .flatMap(spelled -> HivePartitions.exactText(spelled, key.type()));
+                .flatMap(spelled -> FolderKeys.exactText(spelled, key.type()));
     }
 
     private List<String> passing(List<Source.Field> known, List<String> folders) {
@@ -88,7 +88,7 @@ record FolderFilter(Expr filter, List<Source.Field> keys, Session session) {
     }
 
     private static String valueOf(Source.Field key) {
-        return HivePartitions.castOf(Sql.identifier(key.name()), key.type());
+        return FolderKeys.castOf(Sql.identifier(key.name()), key.type());
     }
 
     /** A test of these keys alone, which passes whatever the filter does. */

@@ -12,10 +12,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.HivePartitions;
-import reckon.input.catalog.KeyFolders;
-import reckon.input.catalog.KeyTypes;
-import reckon.input.site.Layout;
+import reckon.input.folders.KeyFolders;
+import reckon.input.folders.KeyTypes;
+import reckon.input.format.FolderKeys;
+import reckon.input.format.Layout;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
@@ -133,18 +133,18 @@ public final class FolderPruning {
             List<Optional<List<String>>> kept, List<Source> read, Function<SourceSpec, Source> pin) {
         List<SourceSpec> specs = Lists.map(keyed, Keyed::spec);
         for (int i = 0; i < specs.size(); i++) {
-            catalog.keepToFolders(
-                    specs.get(i),
-                    kept.get(i),
-                    FolderBindings.find(read, specs.get(i))
-                            .map(FolderPruning::storedNames)
-                            .orElse(List.of()));
+            catalog.files(specs.get(i))
+                    .keepToFolders(
+                            kept.get(i),
+                            FolderBindings.find(read, specs.get(i))
+                                    .map(FolderPruning::storedNames)
+                                    .orElse(List.of()));
         }
         catalog.foresee(specs);
         // A source without a wanted row still needs columns.
         specs.stream()
-                .filter(catalog::findsNothing)
-                .forEach(spec -> catalog.keepToFolders(spec, Optional.empty(), List.of()));
+                .filter(spec -> catalog.files(spec).findsNothing())
+                .forEach(spec -> catalog.files(spec).keepToFolders(Optional.empty(), List.of()));
         return Lists.map(specs, pin);
     }
 
@@ -179,7 +179,7 @@ public final class FolderPruning {
 
     /** A folder that cannot be listed must not hide why the pipeline does not bind, which may be a table that is yet to come. */
     private Stream<String> unlikeFilesOf(FolderChoice choice) {
-        return unlessRefused(() -> catalog.unlikeFilesOf(choice.spec)).orElse(List.of()).stream();
+        return unlessRefused(() -> catalog.files(choice.spec).unlikeFiles()).orElse(List.of()).stream();
     }
 
     private Optional<List<Source>> fittingAmong(Function<FolderChoice, Stream<String>> paths, FolderBindings bindings) {
@@ -197,12 +197,14 @@ public final class FolderPruning {
     }
 
     private Stream<Source> readable(FolderChoice choice, Stream<String> paths) {
-        return paths.flatMap(path -> unlessRefused(() -> catalog.example(choice.spec, path)).stream());
+        return paths.flatMap(
+                path -> unlessRefused(() -> catalog.files(choice.spec).example(path)).stream());
     }
 
     private void foresee(List<SourceSpec> specs) {
         List<SourceSpec> possible = Lists.filter(
-                specs, spec -> !countsFiles && catalog.keyFoldersOf(spec).isPresent());
+                specs,
+                spec -> !countsFiles && catalog.input().keyFoldersOf(spec).isPresent());
         catalog.foresee(Lists.filter(specs, spec -> !possible.contains(spec)));
         Parallel.map(Lists.distinct(possible), SOURCES_AT_ONCE, this::look)
                 .forEach(found -> found.ifPresent(keyed::add));
@@ -212,7 +214,7 @@ public final class FolderPruning {
 
     /** Empty unless it has folders of a key that the pipeline names. */
     private Optional<Keyed> look(SourceSpec spec) {
-        KeyFolders folders = catalog.keyFoldersOf(spec).orElseThrow();
+        KeyFolders folders = catalog.input().keyFoldersOf(spec).orElseThrow();
         List<String> named = unlessRefused(() -> folders.examples().findFirst())
                 .flatMap(any -> any)
                 .map(this::namedKeysOf)
@@ -221,7 +223,7 @@ public final class FolderPruning {
             return Optional.empty();
         }
         try {
-            List<String> needed = catalog.earlierInput().get().stream()
+            List<String> needed = catalog.input().earlierInput().get().stream()
                     .filter(folders::matches)
                     .sorted()
                     .toList();
@@ -229,7 +231,7 @@ public final class FolderPruning {
             var _ = choice.type(named);
             return readable(choice, needed.isEmpty() ? folders.examples() : Stream.of(needed.getLast()))
                     .findFirst()
-                    .or(() -> readable(choice, catalog.unlikeFilesOf(spec).stream())
+                    .or(() -> readable(choice, catalog.files(spec).unlikeFiles().stream())
                             .findFirst())
                     .map(example -> new Keyed(choice, example));
         } catch (ReckonException e) {
@@ -243,7 +245,7 @@ public final class FolderPruning {
 
     private List<String> namedKeysOf(String path) {
         Set<String> words = Wording.words(sql);
-        return HivePartitions.keysOf(path).keySet().stream()
+        return FolderKeys.keysOf(path).keySet().stream()
                 .filter(key -> words.contains(Layout.keyOf(key)))
                 .toList();
     }

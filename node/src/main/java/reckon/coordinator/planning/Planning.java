@@ -16,8 +16,8 @@ import reckon.coordinator.member.Laps;
 import reckon.iceberg.scan.IcebergTables;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
-import reckon.input.catalog.Delivery;
-import reckon.input.catalog.InputFiles;
+import reckon.input.delivery.Delivery;
+import reckon.input.delivery.InputFiles;
 import reckon.input.site.InputSite;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Mounts;
@@ -85,7 +85,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             StandingClaims claims = new StandingClaims(published);
             catalog.show(claims);
             if (published.concernsAnEarlierRun()) {
-                catalog.trustGuesses();
+                catalog.input().trustGuesses();
             }
             BindSettings settings = new BindSettings(
                     request.variables(),
@@ -94,7 +94,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     new Histories(claims::history, request.waivers(), published.buildsClaims(), published.isRepeat()));
             Pipeline pipeline =
                     laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
-            laps.note(catalog.account());
+            laps.note(catalog.input().account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
             requireCounted(request, delivery, pipeline.sources());

@@ -1,7 +1,7 @@
 package reckon.coordinator.records;
 
 import reckon.api.RunStatus;
-import reckon.input.catalog.PinnedCopies;
+import reckon.input.delivery.PinnedCopies;
 import reckon.ledger.Execution;
 import reckon.ledger.Run;
 import reckon.plan.Lists;

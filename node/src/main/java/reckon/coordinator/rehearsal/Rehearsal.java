@@ -23,6 +23,7 @@ import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.records.AdmittedPlan;
 import reckon.input.catalog.Catalog;
+import reckon.input.format.Survey;
 import reckon.input.site.InputSite;
 import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
@@ -128,7 +129,7 @@ public final class Rehearsal {
         PipelineRequest request = ApiJson.MAPPER.convertValue(
                 Map.of("sql", MadeUpJob.sql(), "input", folder.toString()), PipelineRequest.class);
         try (LocalSite site = LocalSite.ofMadeUpFiles()) {
-            Map<InputSite.SurveyRequest, InputSite.Survey> surveys = new ConcurrentHashMap<>();
+            Map<InputSite.SurveyRequest, Survey> surveys = new ConcurrentHashMap<>();
             SortedMap<String, RemoteSite> machines = new TreeMap<>();
             for (int machine = 0; machine < MadeUpSite.MACHINES; machine++) {
                 machines.put(

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.pin.PublishedFile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.protocol.WorkerInfo;
 

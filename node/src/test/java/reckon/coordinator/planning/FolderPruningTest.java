@@ -447,7 +447,7 @@ class FolderPruningTest {
         BindSettings settings = new BindSettings(Map.of("day", "2027-01-02"), Instant.now(), "UTC");
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, input.toString(), "")) {
-            catalog.recall(() -> earlier);
+            catalog.input().recall(() -> earlier);
             catalog.keepKeyTypes(firstPlan);
             var bound = new FolderPruning(catalog, sql, "UTC", countsFiles)
                     .bind((foresee, sources) -> Binder.bind("p", sql, settings, foresee, sources), catalog::pin);

@@ -12,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import reckon.input.csv.CsvDialect;
-import reckon.input.site.Layout;
+import reckon.input.format.AgreedFile;
+import reckon.input.format.Layout;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -129,8 +129,7 @@ final class Conflicts {
 
     /** That of a CSV file, in any dialect. */
     private static String headerOf(AgreedFile file) {
-        CsvDialect csv = file.layout().csv();
-        return csv == null ? "" : csv.header().replaceAll("[,;|\"\\s]", "");
+        return file.layout().dialect().header().replaceAll("[,;|\"\\s]", "");
     }
 
     private static Layout.Field fieldOf(AgreedFile file, String name) {

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
-import reckon.input.site.InputSite.Survey;
+import reckon.input.format.Survey;
 import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 import reckon.warehouse.Records;

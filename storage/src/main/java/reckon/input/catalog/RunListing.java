@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.input.format.AgreedFile;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.store.Glob;
 import reckon.plan.Mounts;

@@ -11,9 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import reckon.input.csv.CsvColumn;
-import reckon.input.csv.CsvOptions;
-import reckon.input.site.Layout;
+import reckon.input.folders.KeyTypes;
+import reckon.input.format.AgreedFile;
+import reckon.input.format.Guessed;
+import reckon.input.format.Layout;
+import reckon.input.format.ReadOptions;
 import reckon.input.text.Content;
 import reckon.input.text.Declaration;
 import reckon.input.text.Guess;
@@ -27,17 +29,17 @@ import reckon.sql.script.Fragment;
 import reckon.sql.script.Token;
 
 /**
- * The guessed types of one source's CSV columns and folder keys. Whether one must be declared depends on its {@link Content}
+ * The guessed types of one source's columns and folder keys. Whether one must be declared depends on its {@link Content}
  * and on whether the pipeline bills, and never on what the SQL does with it.
  *
  * @param keys by name
  */
-record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<String, Guess> keys) {
+record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<String, Guess> keys) {
     private static final int MAX_FACTS = 5;
 
     /** @param read the source with only the fields that the pipeline reads */
     Stream<String> refusals(Source read, boolean bills, String sql) {
-        Optional<String> header = csv.filter(_ -> bills)
+        Optional<String> header = columns.filter(_ -> bills)
                 .flatMap(files -> files.doubtfulHeader(
                         Set.copyOf(Lists.map(Fragment.of(sql).tokens(), Token::name))));
         return header.or(() -> ofTypes(read, bills)).stream();
@@ -50,7 +52,7 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
         for (Source.Field field : read.fields()) {
             Guess guess = keys.getOrDefault(
                     field.name(),
-                    csv.map(files -> files.guesses().get(field.name())).orElse(null));
+                    columns.map(files -> files.guesses().get(field.name())).orElse(null));
             if (guess != null && (guess.content() == Content.NUMBERS || (bills && guess.content() == Content.VALUES))) {
                 facts.add(
                         field.type().equals(Type.VARCHAR)
@@ -83,11 +85,8 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
     /** @param fields all that the source has */
     static boolean guessIntegers(
             List<AgreedFile> files, List<Source.Field> fields, List<Source.Field> keys, ReadOptions options) {
-        Stream<String> columns = AgreedFile.examples(files).stream()
-                .flatMap(file -> Stream.ofNullable(file.layout().csv()))
-                .flatMap(dialect -> dialect.columns().stream())
-                .filter(column -> !column.declared())
-                .map(CsvColumn::name);
+        Stream<String> columns =
+                AgreedFile.examples(files).stream().flatMap(file -> file.layout().dialect().guessedColumns().stream());
         Set<String> guessed = Stream.concat(
                         columns,
                         keys.stream().map(Source.Field::name).filter(key -> !new KeyTypes(options).isDeclared(key)))
@@ -117,9 +116,8 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
         }
 
         void addColumn(Source.Field column, Guess guess) {
-            CsvAdmission files = csv.orElseThrow();
-            Declaration found =
-                    Declaration.of(guess.samples(), CsvOptions.of(options).spelling(), files.likeliestTypeOf(column));
+            Guessed files = columns.orElseThrow();
+            Declaration found = Declaration.of(guess.samples(), files.spelling(), files.likeliestTypeOf(column));
             if (found.choices().size() > 1) {
                 notes.add("Only you can tell how %s is written, so add either %s. "
                         .formatted(
@@ -153,7 +151,7 @@ record UndeclaredColumns(ReadOptions options, Optional<CsvAdmission> csv, Map<St
             List<String> parts = new ArrayList<>(List.of(struct("types", types), struct("hive_types", keyTypes)));
             parts.add(spelt(spelling));
             if (!nulls.isEmpty()) {
-                List<String> all = Lists.join(CsvOptions.of(options).rules().nulls(), nulls);
+                List<String> all = Lists.join(columns.orElseThrow().nulls(), nulls);
                 parts.add("nullstr = " + Sql.list(Lists.distinct(all)));
             }
             return String.join(", ", Lists.filter(parts, part -> !part.isEmpty()));

@@ -17,6 +17,7 @@ import reckon.columns.Memory;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.lines.TextFile;
 import reckon.input.text.Content;
 import reckon.input.text.Exact;
 import reckon.input.text.TextType;
@@ -130,7 +131,7 @@ final class ColumnReader {
             for (int i = 0; i < count; i++) {
                 byte[] one = Arrays.copyOfRange(data, offsets[i], offsets[i + 1]);
                 if (Utf8.firstInvalid(one, new int[] {0, one.length}, 1) >= 0) {
-                    report(rows[i], misfits, " in the column " + Sql.identifier(column.name()) + CsvFile.NOT_UTF_8);
+                    report(rows[i], misfits, " in the column " + Sql.identifier(column.name()) + TextFile.NOT_UTF_8);
                 }
             }
         }
@@ -210,6 +211,6 @@ final class ColumnReader {
     }
 
     private void report(int row, Misfits misfits, String fault) {
-        misfits.add(row, records.describe(row, column.name(), BadRecord.shown(textOf(row)) + fault));
+        misfits.add(row, records.describe(row, column.name(), TextFile.shown(textOf(row)) + fault));
     }
 }

@@ -3,11 +3,11 @@ package reckon.input.csv;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import reckon.input.site.Layout;
+import reckon.input.format.Layout;
+import reckon.input.lines.TextFile;
 import reckon.input.store.OpenFile;
 import reckon.input.text.Content;
 import reckon.input.text.DayOrder;
@@ -33,7 +33,7 @@ public final class ColumnTypes {
     private final CsvDialect dialect;
     private final HeadRecords records;
 
-    private ColumnTypes(String path, CsvFile.Head head, CsvDialect dialect, CsvOptions options) {
+    private ColumnTypes(String path, TextFile.Head head, CsvDialect dialect, CsvOptions options) {
         this.path = path;
         this.options = options;
         this.dialect = dialect;
@@ -42,7 +42,7 @@ public final class ColumnTypes {
 
     /** The layout of one file. A column without a value has no vote. */
     public static Layout detect(String path, OpenFile file, CsvDialect dialect, CsvOptions options, int bytes) {
-        CsvFile.Head head = new CsvFile(file, options.rules().encoding()).head(0, bytes);
+        TextFile.Head head = new TextFile(file, options.rules().encoding()).head(0, bytes);
         return new ColumnTypes(path, head, dialect, options).layout();
     }
 
@@ -54,7 +54,7 @@ public final class ColumnTypes {
                     .map(type -> new Layout.Field(column.name(), type, 1, 0, null, null))
                     .orElseGet(() -> detect(column, position)));
         }
-        return new Layout(fields, new TreeMap<>(), dialect);
+        return new Layout(fields, dialect);
     }
 
     private Layout.Field detect(CsvColumn column, int position) {
@@ -106,6 +106,6 @@ public final class ColumnTypes {
                 .filter(each -> text.equals(records.text(each, position)))
                 .findFirst()
                 .orElseThrow();
-        return path + ": line " + records.lineOf(row) + " has " + BadRecord.shown(text);
+        return path + ": line " + records.lineOf(row) + " has " + TextFile.shown(text);
     }
 }

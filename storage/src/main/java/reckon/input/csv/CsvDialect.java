@@ -2,6 +2,8 @@ package reckon.input.csv;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.input.format.Dialect;
+import reckon.input.format.Layout;
 
 /**
  * All that a scan must know of some CSV files.
@@ -20,7 +22,20 @@ public record CsvDialect(
         @Nullable List<String> skipped,
         int firstRecord,
         List<CsvColumn> columns,
-        Rules rules) {
+        Rules rules)
+        implements Dialect {
+    static CsvDialect of(Layout layout) {
+        return (CsvDialect) layout.dialect();
+    }
+
+    @Override
+    public List<String> guessedColumns() {
+        return columns.stream()
+                .filter(column -> !column.declared())
+                .map(CsvColumn::name)
+                .toList();
+    }
+
     /**
      * What the pipeline says, and so is the same for all files.
      *

@@ -6,7 +6,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import reckon.input.catalog.ReadOptions;
+import reckon.input.format.ReadOptions;
+import reckon.input.lines.TextFile;
 import reckon.input.text.DayOrder;
 import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;
@@ -58,7 +59,7 @@ public record CsvOptions(
                 false);
         List<String> numberOptions = Lists.filter(List.of("decimal_separator", "thousands"), given::has);
         CsvDialect.Rules rules = new CsvDialect.Rules(
-                CsvFile.charsetNamed(given.text("encoding", "utf-8")).name(),
+                TextFile.charsetNamed(given.text("encoding", "utf-8")).name(),
                 given.has("nullstr") ? given.texts("nullstr") : List.of(""),
                 given.flag("allow_quoted_nulls", true),
                 given.flag("null_padding", false),

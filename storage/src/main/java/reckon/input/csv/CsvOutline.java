@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import reckon.input.site.Origin;
+import reckon.input.lines.TextFile;
 import reckon.input.store.OpenFile;
+import reckon.input.store.Origin;
 import reckon.input.text.DayOrder;
 import reckon.input.text.PointDoubt;
 import reckon.plan.Plural;
@@ -26,9 +27,9 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces, long glimpse
     private static final long PIECE_BYTES = 32 << 20;
 
     public static CsvOutline of(OpenFile stored, CsvOptions options) {
-        CsvFile file = new CsvFile(stored, options.rules().encoding());
+        TextFile file = new TextFile(stored, options.rules().encoding());
         for (int bytes = HEAD_BYTES; ; bytes *= 16) {
-            CsvFile.Head head = file.head(0, bytes);
+            TextFile.Head head = file.head(0, bytes);
             Optional<CsvDialect> found = TableStart.find(head, options);
             if (found.isPresent()) {
                 CsvDialect dialect = found.get();
@@ -61,7 +62,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces, long glimpse
     }
 
     private static CsvDialect withSpellings(
-            CsvDialect dialect, CsvFile.Head head, HeadRecords records, CsvOptions options) {
+            CsvDialect dialect, TextFile.Head head, HeadRecords records, CsvOptions options) {
         IntFunction<PointDoubt> doubts = new PointEvidence(dialect, head, records, options).doubts();
         List<CsvColumn> columns = new ArrayList<>();
         for (CsvColumn column : dialect.columns()) {

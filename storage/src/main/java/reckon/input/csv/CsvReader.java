@@ -6,8 +6,9 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.stream.IntStream;
 import reckon.columns.Queries;
-import reckon.input.scan.FileRows;
-import reckon.input.scan.StoredColumn;
+import reckon.input.format.FileRows;
+import reckon.input.format.StoredColumn;
+import reckon.input.lines.TextFile;
 import reckon.input.store.OpenFile;
 import reckon.input.text.Exact;
 import reckon.input.text.TextType;
@@ -24,14 +25,14 @@ public final class CsvReader {
     private final PinnedFile pinned;
     private final CsvDialect dialect;
     private final OpenFile stored;
-    private final CsvFile file;
+    private final TextFile file;
     private final Boundaries boundaries;
 
     public CsvReader(PinnedFile pinned, OpenFile stored, CsvDialect dialect) {
         this.pinned = pinned;
         this.dialect = dialect;
         this.stored = stored;
-        file = new CsvFile(stored, dialect.rules().encoding());
+        file = new TextFile(stored, dialect.rules().encoding());
         boundaries = new Boundaries(stored, dialect);
     }
 

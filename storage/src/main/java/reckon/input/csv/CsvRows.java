@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.input.csv.CsvDialect.Rejects;
-import reckon.input.scan.FileRows;
-import reckon.input.scan.Kept;
-import reckon.input.scan.StoredColumn;
+import reckon.input.format.FileRows;
+import reckon.input.format.Kept;
+import reckon.input.format.StoredColumn;
+import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
@@ -25,9 +26,9 @@ final class CsvRows implements FileRows {
     /** A line of a long note may have as many delimiters as a record. */
     private static final int MOST_RECORDS_IN_A_REJECT = 2;
 
-    private final CsvFile file;
+    private final TextFile file;
     private final CsvDialect dialect;
-    private final CsvFile.Text text;
+    private final TextFile.Text text;
     private final Records records;
     private final Consumer<BadRecord> bad;
     private final List<StoredColumn> wanted;
@@ -51,7 +52,7 @@ final class CsvRows implements FileRows {
 
     /** @param rejected is told of each reject once */
     CsvRows(
-            CsvFile file,
+            TextFile file,
             ByteRange range,
             CsvDialect dialect,
             List<StoredColumn> wanted,
@@ -228,7 +229,7 @@ final class CsvRows implements FileRows {
     }
 
     private void fail(BadRecord record) {
-        try (CsvFile.Lines lines = file.lines(dialect.syntax())) {
+        try (TextFile.Lines lines = file.lines(dialect.syntax().lineEnd())) {
             throw new ReckonException(
                     DATA,
                     "line " + lines.at(record.offset()) + ": "

@@ -11,13 +11,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import reckon.input.catalog.ReadOptions;
-import reckon.input.site.Layout;
+import reckon.input.format.Layout;
+import reckon.input.format.ReadOptions;
+import reckon.input.format.Settled;
+import reckon.input.lines.TextFile;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -25,12 +26,11 @@ import reckon.plan.Type;
 
 /** What can be said of a source's CSV files only when those of all sites are known. */
 public final class CsvSource {
-    public static final List<Source.Field> REJECT_FIELDS = RejectRows.FIELDS;
 
     /** The first of the files that have one layout, and either all have records or all have none. */
     public record Example(String path, Layout layout, boolean hasRecords) {
         CsvDialect dialect() {
-            return Objects.requireNonNull(layout.csv());
+            return CsvDialect.of(layout);
         }
 
         List<String> names() {
@@ -52,7 +52,7 @@ public final class CsvSource {
             String header = dialect().header().strip();
             return new ReckonException(
                     DATA,
-                    path + ": " + (header.isEmpty() ? "it" : "its header " + BadRecord.shown(header)) + " " + cause
+                    path + ": " + (header.isEmpty() ? "it" : "its header " + TextFile.shown(header)) + " " + cause
                             + ".");
         }
     }
@@ -206,7 +206,7 @@ public final class CsvSource {
     public static Layout settle(Layout layout, List<Source.Field> fields, UnaryOperator<CsvColumn> doubts) {
         Map<String, Type> types = new HashMap<>();
         fields.forEach(field -> types.put(Layout.keyOf(field.name()), field.type()));
-        CsvDialect dialect = Objects.requireNonNull(layout.csv());
+        CsvDialect dialect = CsvDialect.of(layout);
         List<CsvColumn> columns = dialect.columns().stream()
                 .map(column -> column.with(types.get(Layout.keyOf(column.name())), column.spelling()))
                 .map(doubts)
@@ -215,17 +215,15 @@ public final class CsvSource {
                 columns.stream()
                         .map(column -> new Layout.Field(column.name(), Type.VARCHAR))
                         .toList(),
-                new TreeMap<>(),
                 dialect.with(columns));
     }
 
-    /** The layout by which a scan of the same file gives its rejects, as {@link #REJECT_FIELDS}. */
+    /** The layout by which a scan of the same file gives its rejects, as {@link Settled#REJECT_FIELDS}. */
     public static Layout listingRejects(Layout settled) {
         return new Layout(
-                REJECT_FIELDS.stream()
+                Settled.REJECT_FIELDS.stream()
                         .map(field -> new Layout.Field(field.name(), field.type()))
                         .toList(),
-                new TreeMap<>(),
-                Objects.requireNonNull(settled.csv()).listingRejects());
+                CsvDialect.of(settled).listingRejects());
     }
 }

@@ -13,7 +13,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.scan.Kept;
+import reckon.input.format.Kept;
+import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
 
@@ -41,7 +42,7 @@ final class EndLines {
     /** @param passed whether no filter drops it */
     private record Line(BadRecord record, List<String> fields, BooleanSupplier passed) {}
 
-    private final CsvFile file;
+    private final TextFile file;
     private final CsvDialect dialect;
     private final Records records;
     private List<Line> first = List.of();
@@ -50,7 +51,7 @@ final class EndLines {
     /** The last lines before the window, if that has too few of its own. */
     private List<Line> before = List.of();
 
-    EndLines(CsvFile file, CsvDialect dialect, Records records) {
+    EndLines(TextFile file, CsvDialect dialect, Records records) {
         this.file = file;
         this.dialect = dialect;
         this.records = records;
@@ -116,7 +117,7 @@ final class EndLines {
     }
 
     static BadRecord refusal(BadRecord record, String kind) {
-        String cause = BadRecord.shown(record.text()) + " is " + kind
+        String cause = TextFile.shown(record.text()) + " is " + kind
                 + ". Remove it, or drop it with a filter right after read_csv. If it is a record, or a later step leaves it out, give only_records = true";
         return new BadRecord(record.offset(), null, record.text(), cause);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextFile;
 import reckon.plan.ReckonException;
 import reckon.sql.Sql;
 
@@ -28,11 +29,11 @@ final class FirstLines {
 
     private final CsvOptions options;
     private final TextBuffer text;
-    private final CsvFile.Head head;
+    private final TextFile.Head head;
     private final int length;
     private final Syntax plain;
 
-    FirstLines(CsvFile.Head head, CsvOptions options) {
+    FirstLines(TextFile.Head head, CsvOptions options) {
         this.options = options;
         this.head = head;
         text = new TextBuffer(head, 0);
@@ -56,7 +57,7 @@ final class FirstLines {
 
     /** Where a line starts, counted from 0 and without comments. Beyond the text, its end. */
     int startOf(int line) {
-        int at = CsvFile.isMarked(text.bytes, 0) ? CsvFile.MARK_BYTES : 0;
+        int at = TextFile.isMarked(text.bytes, 0) ? TextFile.MARK_BYTES : 0;
         for (int passed = 0; passed < line && at < text.filled; at = nextLine(at)) {
             passed += text.bytes[at] == plain.comment() ? 0 : 1;
         }
@@ -152,7 +153,7 @@ final class FirstLines {
     ReckonException failure(Line line, String what) {
         return new ReckonException(
                 DATA,
-                "line " + head.lineAt(line.start, plain) + ": "
-                        + BadRecord.shown(textOf(line).strip()) + " " + what + ".");
+                "line " + head.lineAt(line.start, plain.lineEnd()) + ": "
+                        + TextFile.shown(textOf(line).strip()) + " " + what + ".");
     }
 }

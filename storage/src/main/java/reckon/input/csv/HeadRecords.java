@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextFile;
 import reckon.input.text.TextType;
 import reckon.input.text.UsualValues;
 
@@ -11,10 +12,10 @@ import reckon.input.text.UsualValues;
 final class HeadRecords {
     private final Records records;
     private final CsvDialect dialect;
-    private final CsvFile.Head head;
+    private final TextFile.Head head;
     private int badLines;
 
-    HeadRecords(CsvFile.Head head, CsvDialect dialect, int firstRecord) {
+    HeadRecords(TextFile.Head head, CsvDialect dialect, int firstRecord) {
         this.dialect = dialect;
         this.head = head;
         records = new Records(dialect, new TextBuffer(head, firstRecord), _ -> badLines++);
@@ -31,7 +32,7 @@ final class HeadRecords {
     }
 
     long lineOf(int row) {
-        return head.lineAt(records.offsetOf(row), dialect.syntax());
+        return head.lineAt(records.offsetOf(row), dialect.syntax().lineEnd());
     }
 
     @Nullable

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import reckon.input.lines.TextFile;
 import reckon.input.text.PointDoubt;
 import reckon.input.text.TextType;
 import reckon.plan.Type;
@@ -18,7 +19,7 @@ import reckon.plan.Type;
  * What the start of a file shows about the point in {@code 1.250}. Only a valid value of the column itself settles that it
  * marks decimals, and none does against a column with decimal commas. A type without room for three decimals always needs an option.
  */
-record PointEvidence(CsvDialect dialect, CsvFile.Head head, HeadRecords records, CsvOptions options) {
+record PointEvidence(CsvDialect dialect, TextFile.Head head, HeadRecords records, CsvOptions options) {
     private static final Predicate<String> DECIMAL_POINT = field("-?\\d+\\.\\d+");
     private static final Predicate<String> DECIMAL_COMMA = field("-?[\\d.]+,\\d+");
     private static final Predicate<String> WITH_POINT = field("[-+]?(0|[1-9]\\d*)?(\\.\\d+)?");

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextFile;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
@@ -113,8 +114,8 @@ final class Records {
         for (int work = 0; text.position < text.filled && work < maxFields; ) {
             int from = text.position;
             // Files that were joined end to end may each have brought a byte-order mark.
-            if (bytes[from] < 0 && from + CsvFile.MARK_BYTES < text.filled && CsvFile.isMarked(bytes, from)) {
-                from += CsvFile.MARK_BYTES;
+            if (bytes[from] < 0 && from + TextFile.MARK_BYTES < text.filled && TextFile.isMarked(bytes, from)) {
+                from += TextFile.MARK_BYTES;
             }
             int next = ends.split(from);
             if (next == Splitter.INCOMPLETE) {
@@ -183,7 +184,7 @@ final class Records {
         if (fields > columns || (fields < columns && !dialect.rules().nullPadding())) {
             boolean atTop = text.offset + from <= dialect.firstRecord() + 2;
             return "expected " + Plural.of(columns, "field") + ", but found " + fields + " in "
-                    + BadRecord.shown(line(from, text.position))
+                    + TextFile.shown(line(from, text.position))
                     + (atTop ? ". If the table starts further down, give skip" : "");
         }
         if (!header.mayStartWith(at(rows, 0))) {

@@ -10,31 +10,23 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
-import reckon.input.scan.FileRows;
-import reckon.input.scan.StoredColumn;
+import reckon.input.format.FileRows;
+import reckon.input.format.StoredColumn;
+import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
-import reckon.plan.Source;
-import reckon.plan.Type;
 
 /** The records that {@link CsvRows} leaves out of a whole file. They depend on nothing but the file and the dialect. */
 final class RejectRows implements FileRows {
-    static final List<Source.Field> FIELDS = List.of(
-            new Source.Field("file", Type.VARCHAR, 0),
-            new Source.Field("line", Type.BIGINT, 0),
-            new Source.Field("column", Type.VARCHAR, 0),
-            new Source.Field("text", Type.VARCHAR, 0),
-            new Source.Field("cause", Type.VARCHAR, 0));
-
     private final String path;
     private final List<StoredColumn> wanted;
     private final List<BadRecord> window = new ArrayList<>();
     private final CsvRows good;
-    private final CsvFile.Lines lines;
+    private final TextFile.Lines lines;
 
     RejectRows(
             String path,
-            CsvFile file,
+            TextFile file,
             ByteRange range,
             CsvDialect dialect,
             List<StoredColumn> wanted,
@@ -42,7 +34,7 @@ final class RejectRows implements FileRows {
         this.path = path;
         this.wanted = wanted;
         good = new CsvRows(file, range, dialect, List.of(), queries, window::add);
-        lines = file.lines(dialect.syntax());
+        lines = file.lines(dialect.syntax().lineEnd());
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import reckon.input.lines.TextFile;
 import reckon.plan.Lists;
 
 /** Knows a file's header where it comes again, as in files that were joined end to end, whatever its quotes, case and order. */
@@ -34,7 +35,7 @@ final class RepeatedHeader {
 
     private static List<String> fieldsOf(String text, Syntax syntax) {
         Splitter splitter = new Splitter(syntax);
-        TextBuffer line = new TextBuffer(new CsvFile.Head(text.getBytes(UTF_8), 1), 0);
+        TextBuffer line = new TextBuffer(new TextFile.Head(text.getBytes(UTF_8), 1), 0);
         splitter.split(line.bytes, 0, line.filled, true);
         return text.isEmpty() ? List.of() : splitter.texts(line.bytes);
     }

@@ -3,7 +3,7 @@ package reckon.input.csv;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import reckon.input.scan.Kept;
+import reckon.input.format.Kept;
 import reckon.plan.Lists;
 
 /** Finds the header of another table in the same file: a line below a blank one that is written as the first header is. */

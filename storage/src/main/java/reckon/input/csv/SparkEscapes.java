@@ -3,6 +3,7 @@ package reckon.input.csv;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import reckon.input.lines.TextFile;
 
 /**
  * For a pipeline that gives no escape. Spark writes {@code "c:\\dir, x"} for one backslash, which is also a well-formed
@@ -23,7 +24,7 @@ final class SparkEscapes {
                 return Optional.of(records.describe(
                         rows[i],
                         "",
-                        BadRecord.shown(field.toString()) + " has backslashes that can be escapes or text. " + ADVICE
+                        TextFile.shown(field.toString()) + " has backslashes that can be escapes or text. " + ADVICE
                                 + "; if they are text, escape = '\"'"));
             }
         }

@@ -10,7 +10,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reckon.input.scan.Kept;
+import reckon.input.format.Kept;
+import reckon.input.lines.TextFile;
 
 /** Finds the lines of totals that a report puts between its records. {@link EndLines} has those at its ends. */
 final class Subtotals {
@@ -46,14 +47,14 @@ final class Subtotals {
         Arrays.stream(STARTS).forEach(start -> MAY_END[start & 0xffff] = true);
     }
 
-    private final CsvFile file;
+    private final TextFile file;
     private final CsvDialect dialect;
     private final Records records;
     private int tests;
     private int looks;
     private long bytesReadAgain;
 
-    Subtotals(CsvFile file, CsvDialect dialect, Records records) {
+    Subtotals(TextFile file, CsvDialect dialect, Records records) {
         this.file = file;
         this.dialect = dialect;
         this.records = records;

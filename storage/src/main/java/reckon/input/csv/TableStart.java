@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.FirstLines.Line;
+import reckon.input.lines.TextFile;
 import reckon.plan.ReckonException;
 
 /** Decides where the table in a file starts, and whether with a header. A line that could be two things is refused. */
@@ -38,7 +39,7 @@ final class TableStart {
     }
 
     /** Nothing if the head is too short to tell. */
-    static Optional<CsvDialect> find(CsvFile.Head head, CsvOptions options) {
+    static Optional<CsvDialect> find(TextFile.Head head, CsvOptions options) {
         FirstLines lines = new FirstLines(head, options);
         TableStart start = new TableStart(lines, options);
         Optional<Line> first = lines.from(lines.startOf(options.skip()));
@@ -126,7 +127,7 @@ final class TableStart {
         boolean header =
                 options.header().orElseGet(() -> names.isComplete() ? hasDeclaredNames(line) : looksLikeHeader(line));
         if (header && lines.textOf(line).contains("\ufffd")) {
-            throw lines.failure(line, CsvFile.NOT_UTF_8.strip());
+            throw lines.failure(line, TextFile.NOT_UTF_8.strip());
         }
         if (header && names.isComplete() && names.known(line.fields()) == 0) {
             throw lines.failure(

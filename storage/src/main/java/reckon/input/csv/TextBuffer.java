@@ -2,6 +2,7 @@ package reckon.input.csv;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextFile;
 
 /** A stretch of a file's text. If it is the last, it ends in a line feed. */
 final class TextBuffer {
@@ -13,7 +14,7 @@ final class TextBuffer {
     /** Windows leaves it after files that {@code copy} has joined. */
     private static final byte END_OF_FILE = 0x1a;
 
-    private final CsvFile.@Nullable Text source;
+    private final TextFile.@Nullable Text source;
     private boolean last;
 
     byte[] bytes;
@@ -24,14 +25,14 @@ final class TextBuffer {
     int filled;
 
     /** @param sizeHint keeps the buffer of a small file small */
-    TextBuffer(CsvFile.Text source, long offset, long sizeHint) {
+    TextBuffer(TextFile.Text source, long offset, long sizeHint) {
         this.source = source;
         this.offset = offset;
         bytes = new byte[(int) Math.min(BYTES, sizeHint + 2) + PADDING];
     }
 
     /** Only the start of a text, from a position on. A record that goes on beyond it is left out. */
-    TextBuffer(CsvFile.Head head, int position) {
+    TextBuffer(TextFile.Head head, int position) {
         source = null;
         filled = head.text().length;
         bytes = Arrays.copyOf(head.text(), filled + 1 + PADDING);

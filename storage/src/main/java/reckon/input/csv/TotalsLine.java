@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 
 /**
@@ -77,23 +78,23 @@ public final class TotalsLine {
      *
      * @param outermost whether no full record stands on its other side
      */
-    boolean isSumOf(ByteRange stretch, boolean outermost, CsvFile file) {
+    boolean isSumOf(ByteRange stretch, boolean outermost, TextFile file) {
         return isSumOf(stretch, outermost, 0, file);
     }
 
     /** Every record with a gap is a suspect here, so over a night's files a sum of a few would be met by chance. */
-    boolean isSubtotalAt(long offset, CsvFile file) {
+    boolean isSubtotalAt(long offset, TextFile file) {
         return isSumOf(new ByteRange(0, offset), false, label < 0 ? ADDENDS_BESIDE_OWN_VALUES : 0, file);
     }
 
-    private boolean isSumOf(ByteRange stretch, boolean outermost, int leastAddends, CsvFile file) {
+    private boolean isSumOf(ByteRange stretch, boolean outermost, int leastAddends, TextFile file) {
         boolean mayBeSubtotal = stretch.start() == 0 && label >= 0 && fields.contains("");
         Sums all = new Sums();
         Sums part = new Sums();
         // Subtotals without a label have some of its gaps.
         Sums full = new Sums();
         Groups groups = new Groups(label < 0 && stretch.start() == 0 && leastAddends == 0);
-        try (CsvFile.Text text = stretch.start() == 0 ? file.again() : file.text(new ByteRange(0, file.size()))) {
+        try (TextFile.Text text = stretch.start() == 0 ? file.again() : file.text(new ByteRange(0, file.size()))) {
             TextBuffer buffer = new TextBuffer(text, text.skip(dialect.firstRecord()), Integer.MAX_VALUE);
             Records records = new Records(dialect, buffer, _ -> {});
             while (buffer.offset < stretch.end() && records.advance(Records.WINDOW_FIELDS)) {

@@ -3,7 +3,7 @@ package reckon.input.parquet;
 import java.util.function.LongSupplier;
 import org.roaringbitmap.longlong.LongIterator;
 import reckon.columns.Vector;
-import reckon.input.scan.FileRows;
+import reckon.input.format.FileRows;
 
 /** The rows of a table's file that have not been deleted. No filter sees the others. */
 public final class LiveRows implements FileRows {

@@ -8,7 +8,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
-import reckon.input.scan.FileRows;
+import reckon.input.format.FileRows;
 import reckon.plan.ReckonException;
 
 /** The rows of a Parquet file of which we decode some columns and DuckDB the others, side by side. */

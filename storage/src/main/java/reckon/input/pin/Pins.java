@@ -13,13 +13,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.catalog.AgreedFile;
-import reckon.input.catalog.HivePartitions;
-import reckon.input.catalog.PublishedFile;
-import reckon.input.catalog.ReadOptions;
-import reckon.input.site.Layout;
-import reckon.input.site.Origin;
-import reckon.input.table.TableSource;
+import reckon.input.format.AgreedFile;
+import reckon.input.format.FolderKeys;
+import reckon.input.format.Layout;
+import reckon.input.format.Pin;
+import reckon.input.format.ReadOptions;
+import reckon.input.store.Fingerprint;
+import reckon.input.store.Origin;
 import reckon.plan.Json;
 import reckon.plan.Pinning;
 import reckon.plan.Source;
@@ -88,7 +88,7 @@ public final class Pins {
     private static String olderCopies(AgreedFile file) {
         return file.times().stream()
                 .skip(1)
-                .map(time -> Long.toString(clamped(file.times().getFirst()) - clamped(time), RADIX))
+                .map(time -> Long.toString(Pin.clamped(file.times().getFirst()) - Pin.clamped(time), RADIX))
                 .collect(Collectors.joining(","));
     }
 
@@ -153,7 +153,7 @@ public final class Pins {
     public static Source withVouchedCopies(Source source, Map<Integer, Long> times) {
         return with(source, old -> {
             SortedMap<Integer, Long> vouched = new TreeMap<>(old.vouched());
-            times.forEach((file, time) -> vouched.put(file, clamped(time)));
+            times.forEach((file, time) -> vouched.put(file, Pin.clamped(time)));
             return new Pinning.Copies(old.older(), old.stamps(), old.anyWillDo(), vouched, old.vouchers());
         });
     }
@@ -207,21 +207,16 @@ public final class Pins {
                 .toList();
     }
 
-    /** A time as it is kept. */
-    public static long clamped(long millis) {
-        return Math.clamp(millis, 0, Math.powExact((long) RADIX, TIME_DIGITS) - 1);
-    }
-
     public Pin get(int file) {
         Source.PinnedFile pinned = source.files().get(file);
         int start = file * (LAYOUT_DIGITS + TIME_DIGITS);
         int time = start + LAYOUT_DIGITS;
         Layout layout = decode(index().layouts().get(Integer.parseInt(index().files(), start, time, RADIX)));
         SortedMap<String, String> constants =
-                new TreeMap<>(TableSource.Extras.of(source, file).constants());
+                new TreeMap<>(TableExtras.of(source, file).constants());
         SortedMap<String, String> folderKeys = new TreeMap<>();
         if (readsFolderKeys()) {
-            HivePartitions.keysOf(pinned.path()).forEach((name, value) -> folderKeys.put(Layout.keyOf(name), value));
+            FolderKeys.keysOf(pinned.path()).forEach((name, value) -> folderKeys.put(Layout.keyOf(name), value));
         }
         String filename = index().filename();
         if (filename != null) {

@@ -9,6 +9,8 @@ import reckon.columns.RowFilter;
 import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.format.FileRows;
+import reckon.input.format.Kept;
 
 /** The rows of a window that have passed the filters so far, and the columns that were read for those. */
 final class Candidates {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Values;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
-import reckon.input.catalog.HivePartitions;
+import reckon.input.format.FolderKeys;
 import reckon.plan.Column;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
@@ -24,7 +24,7 @@ record KeyedColumn(Column column, String key, @Nullable Vector value) {
     static KeyedColumn of(Column column, String key, Function<String, Vector> evaluate) {
         try {
             return new KeyedColumn(
-                    column, key, evaluate.apply(HivePartitions.valueOf("", column.name(), key, column.type())));
+                    column, key, evaluate.apply(FolderKeys.valueOf("", column.name(), key, column.type())));
         } catch (ReckonException e) {
             if (e.kind() != DATA) {
                 throw e;

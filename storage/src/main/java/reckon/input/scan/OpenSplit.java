@@ -11,8 +11,12 @@ import reckon.columns.RowFilter;
 import reckon.columns.Scratch;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
-import reckon.input.pin.Pin;
-import reckon.input.site.Layout;
+import reckon.input.format.FileRows;
+import reckon.input.format.Kept;
+import reckon.input.format.Layout;
+import reckon.input.format.PieceTest;
+import reckon.input.format.Pin;
+import reckon.input.format.StoredColumn;
 import reckon.input.store.HashedFile;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
@@ -61,8 +65,8 @@ final class OpenSplit implements FileRows {
                             ? bounds.apply(storedIndexes[column])
                                     .filter(ends -> keyed[column] == null || keyed[column].agreesWith(ends, 2))
                             : Optional.of(constant(column, 2)));
-            if (hashesAll && !file.isVersioned() && opened.pieces() instanceof ParquetPieces parquet) {
-                file.cover(parquet.shareOf(split));
+            if (hashesAll && !file.isVersioned()) {
+                opened.pieces().shareOf(split).ifPresent(file::cover);
             }
             stored = opened.pieces().rows(split, wanted, test, workspace, queries);
         } catch (RuntimeException e) {

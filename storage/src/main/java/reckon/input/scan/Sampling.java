@@ -3,8 +3,8 @@ package reckon.input.scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import reckon.input.format.SampleRequest;
 import reckon.input.pin.Pins;
-import reckon.input.site.InputSite.SampleRequest;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
@@ -50,7 +50,7 @@ public final class Sampling {
     }
 
     /** For all records of a file, if that is text of a few lines. */
-    public static Optional<SampleRequest> ofShortCsv(String root, Source source, String path) {
+    public static Optional<SampleRequest> ofShortText(String root, Source source, String path) {
         return Optional.of(new Pins(source)
                         .get(Lists.map(source.files(), PinnedFile::path).indexOf(path)))
                 .filter(pin -> pin.format().isText() && !source.fields().isEmpty())

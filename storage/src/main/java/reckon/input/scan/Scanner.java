@@ -10,7 +10,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.columns.RowFilter;
-import reckon.input.catalog.ClaimSource;
+import reckon.input.published.ClaimSource;
 import reckon.input.store.PageCache;
 import reckon.input.store.Store;
 import reckon.parquet.Workspace;

@@ -11,6 +11,8 @@ import reckon.columns.Batch;
 import reckon.columns.RowFilter;
 import reckon.columns.Scratch;
 import reckon.columns.Vector;
+import reckon.input.format.FileRows;
+import reckon.input.format.PieceTest;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;

@@ -8,13 +8,15 @@ import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import reckon.input.Failures;
 import reckon.input.Parallel;
-import reckon.input.catalog.PublishedFile;
-import reckon.input.pin.Pin;
+import reckon.input.format.FileFormat;
+import reckon.input.format.Pieces;
+import reckon.input.format.Pin;
+import reckon.input.parquet.ParquetPieces;
 import reckon.input.pin.Pins;
+import reckon.input.pin.PublishedFile;
+import reckon.input.pin.TableExtras;
 import reckon.input.store.HashedFile;
 import reckon.input.store.Store;
-import reckon.input.table.DeletedRows;
-import reckon.input.table.TableSource;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Split;
@@ -109,15 +111,14 @@ final class SplitQueue implements AutoCloseable {
             if (!cached) {
                 file.bypassCache();
             }
-            Pieces pieces = Pieces.of(pin, file);
-            if (pieces instanceof ParquetPieces
+            Pieces pieces = FileFormat.of(pin.format()).open(pin, file);
+            if (pin.format().isColumnar()
                     && !source.spec().published()
                     && splits.get(index).firstPiece() == 0) {
                 file.noteParts();
             }
             requireAsPublished(splits.get(index).file(), file, pieces);
-            var deletes =
-                    TableSource.Extras.of(source, splits.get(index).file()).allDeletesIn(source);
+            var deletes = TableExtras.of(source, splits.get(index).file()).allDeletesIn(source);
             if (!deletes.isEmpty()) {
                 ((ParquetPieces) pieces).leaveOut(DeletedRows.of(store, deletes));
             }

@@ -7,12 +7,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import reckon.input.Failures;
-import reckon.input.pin.Fingerprint;
-import reckon.input.pin.Pin;
+import reckon.input.format.FileFormat;
+import reckon.input.format.Pin;
 import reckon.input.pin.Pins;
-import reckon.input.pin.ReadHash;
+import reckon.input.site.InputRoots;
+import reckon.input.store.Fingerprint;
 import reckon.input.store.HashedFile;
-import reckon.input.store.InputRoots;
+import reckon.input.store.ReadHash;
 import reckon.input.store.Store;
 import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
@@ -149,7 +150,7 @@ public final class Vouchers {
         try {
             roots.check(root, List.of(path));
             try (HashedFile file = new HashedFile(store, pin.entry())) {
-                var _ = Pieces.of(pin, file);
+                var _ = FileFormat.of(pin.format()).open(pin, file);
                 return work.apply(file);
             }
         } catch (Failures.Changed _) {

@@ -2,14 +2,14 @@ package reckon.input.site;
 
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import reckon.input.catalog.PublishedFile;
-import reckon.input.pin.Pin;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.pin.PublishedFile;
+import reckon.input.store.Origin;
 import reckon.input.store.Store;
-import reckon.plan.Lists;
-import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
 /** A place that holds input files. Requests and replies are plain records, so it can be on another machine. */
@@ -35,7 +35,7 @@ public interface InputSite {
      * @param published the files of a source that reads earlier runs, each once and sorted by path
      * @param listed if the asker has made the listing, the files of it to describe, sorted by path
      * @param folders if only these are to be listed
-     * @param voters if the asker has made the listing, the {@link CsvVoters#likely} ones
+     * @param voters if the asker has made the listing, the only files whose values need be looked at
      * @param only if it is settled which paths the run has, those. Any other file is as if it were not there.
      */
     record SurveyRequest(
@@ -60,7 +60,7 @@ public interface InputSite {
             return new SurveyRequest(root, own, published, objects, null, voters, null);
         }
 
-        SurveyRequest withVoters(Set<String> likely) {
+        SurveyRequest withVoters(@Nullable Set<String> likely) {
             return new SurveyRequest(root, spec, published, listed, folders, likely, only);
         }
 
@@ -85,50 +85,6 @@ public interface InputSite {
 
         Store.Entry entry() {
             return new Store.Entry(path, bytes, modifiedMillis, version, origin, null);
-        }
-    }
-
-    /** @param files sorted by path */
-    record Survey(List<SurveyedFile> files, List<Layout> layouts, List<Unreadable> unreadable) {
-        public Survey(List<SurveyedFile> files, List<Layout> layouts) {
-            this(files, layouts, List.of());
-        }
-
-        Survey after(List<Unreadable> earlier) {
-            return new Survey(files, layouts, Lists.join(earlier, unreadable));
-        }
-    }
-
-    /** @param layout an index into the survey's layouts, since most files share theirs */
-    record SurveyedFile(
-            String path,
-            long bytes,
-            long modifiedMillis,
-            String fingerprint,
-            long rows,
-            int pieces,
-            int layout,
-            Origin origin) {
-        public SurveyedFile(
-                String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {
-            this(path, bytes, modifiedMillis, fingerprint, rows, pieces, layout, Origin.NONE);
-        }
-
-        public boolean isLike(SurveyedFile copy) {
-            return bytes == copy.bytes && fingerprint.equals(copy.fingerprint);
-        }
-    }
-
-    /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields, or fewer in {@code bytes}. */
-    record SampleRequest(
-            String root, boolean published, Pin pin, List<Source.Field> fields, int piece, int rows, long bytes) {}
-
-    /** @param bounds by field, the least and the greatest value of the whole file, where its footer has them */
-    record Sample(Form form, byte[] rows, SortedMap<String, List<Long>> bounds) {
-        public enum Form {
-            /** A whole file. */
-            PARQUET,
-            PAGE
         }
     }
 }

@@ -15,16 +15,18 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import reckon.input.Database;
 import reckon.input.Failures;
-import reckon.input.catalog.PublishedChecks;
-import reckon.input.catalog.ReadOptions;
-import reckon.input.scan.QuickSampler;
-import reckon.input.scan.Sampler;
+import reckon.input.Scratch;
+import reckon.input.format.FileFormat;
+import reckon.input.format.ReadOptions;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Sampler;
+import reckon.input.format.Survey;
+import reckon.input.pin.TableFile;
 import reckon.input.store.Glob;
-import reckon.input.store.InputRoots;
 import reckon.input.store.OpenFile;
-import reckon.input.store.Scratch;
 import reckon.input.store.Store;
-import reckon.input.table.TableFolder;
+import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
@@ -106,14 +108,13 @@ public final class LocalSite implements InputSite, AutoCloseable {
     private Survey describe(SurveyRequest request, List<Store.Entry> entries, Runnable onFile) {
         Store store = stores.apply(request.root(), request.spec().published());
         ReadOptions options = new ReadOptions(request.spec(), database);
-        return request.spec().format().isText()
-                ? new CsvSurvey(store, options).of(entries, request.voters(), onFile)
-                : new ParquetSurvey(store, options, database).of(entries, onFile);
+        return FileFormat.of(request.spec().format())
+                .survey(new FileFormat.Surveying(store, entries, options, request.voters(), database, onFile));
     }
 
     private List<Store.Entry> entriesOf(SurveyRequest request, Store store, Consumer<Unreadable> onForeign) {
         if (request.spec() instanceof SourceSpec.TableFiles) {
-            return TableFolder.entries(store, request.spec().globs());
+            return TableFile.entries(store, request.spec().globs());
         }
         Set<String> only = request.only();
         List<Glob> globs = only == null ? Glob.allOf(request.spec()) : Glob.allOf(request.spec(), new TreeSet<>(only));
@@ -138,9 +139,9 @@ public final class LocalSite implements InputSite, AutoCloseable {
         return sample(request, _ -> Optional.empty());
     }
 
-    /** The same rows, by a {@link QuickSampler} if it can. */
+    /** The same rows, in a quicker way if the format has one. */
     public Sample sampleOnWorker(SampleRequest request) {
-        return sample(request, file -> QuickSampler.take(request, file));
+        return sample(request, file -> FileFormat.of(request.pin().format()).sampleQuickly(request, file));
     }
 
     private Sample sample(SampleRequest request, Function<OpenFile, Optional<Sample>> quick) {
@@ -148,7 +149,9 @@ public final class LocalSite implements InputSite, AutoCloseable {
         Store store = stores.apply(request.root(), request.published());
         return Failures.reading(request.pin().file().path(), () -> {
             try (OpenFile file = store.open(request.pin().entry())) {
-                return quick.apply(file).orElseGet(() -> new Sampler(request, file, databaseFor(store)).take());
+                return quick.apply(file)
+                        .orElseGet(() ->
+                                FileFormat.of(request.pin().format()).sample(request, file, () -> databaseFor(store)));
             }
         });
     }

@@ -3,9 +3,9 @@ package reckon.input.site;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import reckon.input.site.InputSite.Sample;
-import reckon.input.site.InputSite.SampleRequest;
-import reckon.input.site.InputSite.Survey;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
 import reckon.input.site.InputSite.SurveyRequest;
 
 /**

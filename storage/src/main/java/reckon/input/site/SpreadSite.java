@@ -16,8 +16,14 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
+import reckon.input.format.FileFormat;
+import reckon.input.format.Layout;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.format.SurveyedFile;
 import reckon.input.store.Store;
-import reckon.plan.Format;
+import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
@@ -115,20 +121,13 @@ public final class SpreadSite implements InputSite {
         return Math.max(Math.min(workers().size(), files / LEAST_SHARE), Math.ceilDiv(files, LARGEST_SHARE));
     }
 
-    /** Finding a CSV file's types takes far longer than its outline, so not every share has voters of its own. */
     private Survey describe(SurveyRequest request, List<Store.Entry> entries) {
         if (entries.isEmpty()) {
             return local.describe(request, entries);
         }
-        if (request.spec().format() != Format.CSV) {
-            return inShares(request, entries);
-        }
-        Set<String> likely = CsvVoters.likely(Lists.map(entries, Store.Entry::path));
-        Survey survey = inShares(request.withVoters(likely), entries);
-        long voted = survey.files().stream()
-                .filter(file -> file.rows() > 0 && likely.contains(file.path()))
-                .count();
-        return voted >= CsvVoters.COUNT || likely.size() == entries.size() ? survey : inShares(request, entries);
+        return FileFormat.of(request.spec().format())
+                .surveyInShares(
+                        Lists.map(entries, Store.Entry::path), voters -> inShares(request.withVoters(voters), entries));
     }
 
     private Survey inShares(SurveyRequest request, List<Store.Entry> entries) {

@@ -15,12 +15,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
-import reckon.input.catalog.PublishedFile;
+import reckon.input.Scratch;
 import reckon.input.fetch.Window;
-import reckon.input.site.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -153,15 +153,15 @@ public final class BucketStore implements Store {
     }
 
     @Override
-    public Optional<Entry> find(PublishedFile file) {
-        S3Address address = S3Address.parse(file.written().location());
+    public Optional<Entry> find(String path, OutputFile published) {
+        S3Address address = S3Address.parse(published.location());
         return s3.head(address)
-                .map(object -> new Entry(file.path(), object.bytes(), 0, address + AFTER_ADDRESS + object.version()));
+                .map(object -> new Entry(path, object.bytes(), 0, address + AFTER_ADDRESS + object.version()));
     }
 
     @Override
-    public String anyVersionOf(PublishedFile file) {
-        return file.written().location() + AFTER_ADDRESS;
+    public String anyVersionOf(OutputFile published) {
+        return published.location() + AFTER_ADDRESS;
     }
 
     @Override

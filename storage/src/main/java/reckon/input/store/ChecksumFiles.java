@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.input.Failures;
 import reckon.input.Parallel;
-import reckon.input.site.Unreadable;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Lists;
 

@@ -22,11 +22,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.input.Failures;
 import reckon.input.Parallel;
-import reckon.input.catalog.PublishedFile;
-import reckon.input.site.Origin;
-import reckon.input.site.Unreadable;
+import reckon.input.Scratch;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.TaskReport.OutputFile;
 
 /** A local or mounted folder. Links are followed as long as they stay inside it. */
 public final class FolderStore implements Store {
@@ -246,10 +245,9 @@ public final class FolderStore implements Store {
     }
 
     @Override
-    public Optional<Entry> find(PublishedFile file) {
+    public Optional<Entry> find(String path, OutputFile published) {
         try {
-            return Optional.of(
-                    entryOf(file.path(), Files.readAttributes(confined(file.path()), BasicFileAttributes.class)));
+            return Optional.of(entryOf(path, Files.readAttributes(confined(path), BasicFileAttributes.class)));
         } catch (NoSuchFileException e) {
             return Optional.empty();
         } catch (IOException e) {

@@ -12,7 +12,6 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.catalog.Copies;
 import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
@@ -200,7 +199,7 @@ public final class Glob {
         return !isPlain
                 && !matches(path)
                 && !NO_DATA.matcher(path).find()
-                && Stream.of(path, Copies.unpacked(path)).anyMatch(anyCase.asMatchPredicate());
+                && Stream.of(path, unpacked(path)).anyMatch(anyCase.asMatchPredicate());
     }
 
     /** Whether it is of any format by its ending. */
@@ -267,5 +266,14 @@ public final class Glob {
     @Override
     public String toString() {
         return text;
+    }
+
+    /** Without the ending of a packer. */
+    public static String unpacked(String path) {
+        int dot = path.lastIndexOf('.');
+        String ending = path.substring(dot + 1);
+        return dot >= 0 && (ending.equalsIgnoreCase("gz") || ending.equalsIgnoreCase("zst"))
+                ? path.substring(0, dot)
+                : path;
     }
 }

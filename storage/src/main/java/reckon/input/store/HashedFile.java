@@ -7,8 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import reckon.input.parquet.LocalCopy;
-import reckon.input.pin.ReadHash;
 import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
 import reckon.plan.night.FileRead;

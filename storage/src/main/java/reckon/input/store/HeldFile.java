@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
+import reckon.input.Scratch;
 import reckon.input.store.ReadAhead.Calls;
 import reckon.plan.ReckonException;
 

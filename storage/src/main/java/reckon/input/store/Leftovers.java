@@ -19,7 +19,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.input.Failures;
 import reckon.input.Parallel;
-import reckon.input.site.Unreadable;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;

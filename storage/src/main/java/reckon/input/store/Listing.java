@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
-import reckon.input.site.Unreadable;
 import reckon.plan.ReckonException;
 
 /** The files that one glob finds in a store, unless reading just those would give a wrong table. */

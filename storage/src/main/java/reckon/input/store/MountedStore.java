@@ -13,14 +13,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import reckon.input.catalog.PublishedFile;
 import reckon.input.fetch.Window;
-import reckon.input.site.Origin;
-import reckon.input.site.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.TaskReport.OutputFile;
 
 /** Several stores as one. Each knows only its own paths, so links stay confined to the place that they lie in. */
 final class MountedStore implements Store {
@@ -87,10 +85,8 @@ final class MountedStore implements Store {
     }
 
     @Override
-    public Optional<Entry> find(PublishedFile file) {
-        return storeOf(file.path())
-                .find(new PublishedFile(file.key(), mounts.within(file.path()), file.written()))
-                .map(entry -> outside(mounts.nameOf(file.path()), entry));
+    public Optional<Entry> find(String path, OutputFile published) {
+        return storeOf(path).find(mounts.within(path), published).map(entry -> outside(mounts.nameOf(path), entry));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import reckon.input.Scratch;
 import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
 import reckon.plan.ReckonException;

@@ -11,12 +11,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
-import reckon.input.catalog.PublishedFile;
 import reckon.input.fetch.Window;
-import reckon.input.site.Origin;
-import reckon.input.site.Unreadable;
 import reckon.plan.Mounts;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -121,10 +119,10 @@ public interface Store {
     String stamp(Entry entry);
 
     /** A file of the warehouse that is this root, without a listing. */
-    Optional<Entry> find(PublishedFile file);
+    Optional<Entry> find(String path, OutputFile published);
 
     /** An entry's version by which any copy of a published file is opened. Its checksums then tell. */
-    default String anyVersionOf(PublishedFile file) {
+    default String anyVersionOf(OutputFile published) {
         return "";
     }
 

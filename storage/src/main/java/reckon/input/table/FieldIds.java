@@ -6,7 +6,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import reckon.input.site.Layout;
+import reckon.input.format.Layout;
+import reckon.input.types.StoredTypes;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
@@ -14,8 +15,6 @@ import reckon.sql.Types;
 
 /** Gives the columns of a table's file, and the fields within them, the names that their ids have in the table now. */
 public final class FieldIds {
-    /** What is left of a dropped field must not pass for a later one of its name. */
-    private static final String DROPPED = "\u0001dropped ";
 
     private final boolean hasIds;
     private final Iterator<Integer> ids;
@@ -48,7 +47,7 @@ public final class FieldIds {
                     field.map(TableField::id).stream().toList()));
         }
         Layout.checkDistinct(Lists.map(columns, Layout.Field::name), path);
-        return new Layout(columns, stored.options(), null);
+        return new Layout(columns, stored.dialect());
     }
 
     static boolean areIn(Layout stored) {
@@ -83,20 +82,6 @@ public final class FieldIds {
     }
 
     private static String nameOf(Optional<TableField> field, int position) {
-        return field.map(TableField::name).orElse(DROPPED + position);
-    }
-
-    /** The part of a stored type that is read. */
-    public static Type withoutDropped(Type type) {
-        if (!type.sql().contains(DROPPED)) {
-            return type;
-        }
-        List<Type> children = Lists.map(type.children(), FieldIds::withoutDropped);
-        if (type.kind() != Type.Kind.STRUCT) {
-            return Types.withChildren(type, children);
-        }
-        List<String> names = Types.fieldNames(type);
-        List<String> kept = Lists.filter(names, name -> !name.startsWith(DROPPED));
-        return Types.struct(kept, Lists.map(kept, name -> children.get(names.indexOf(name))));
+        return field.map(TableField::name).orElse(StoredTypes.DROPPED + position);
     }
 }

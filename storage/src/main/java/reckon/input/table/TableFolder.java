@@ -1,7 +1,5 @@
 package reckon.input.table;
 
-import static reckon.plan.ReckonException.Kind.DATA;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,13 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import reckon.input.Failures;
-import reckon.input.Parallel;
-import reckon.input.catalog.InputFiles;
+import reckon.input.delivery.InputFiles;
+import reckon.input.pin.TableFile;
 import reckon.input.site.Inspection;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.plan.Lists;
-import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -70,19 +67,7 @@ public record TableFolder(InputFiles input) implements TableStore {
 
     List<Inspection.Found> find(List<String> paths) {
         Map<String, Inspection.Found> found = input.look(paths, _ -> List.of());
-        return Lists.map(paths, path -> Optional.ofNullable(found.get(path)).orElseThrow(() -> missing(path)));
-    }
-
-    /** In the order of the paths. */
-    public static List<Store.Entry> entries(Store store, List<String> paths) {
-        return Parallel.map(
-                paths,
-                store.parallelism(),
-                path -> Failures.reading(path, () -> store.find(path)).orElseThrow(() -> missing(path)));
-    }
-
-    private static ReckonException missing(String path) {
-        return new ReckonException(
-                DATA, path + " is missing, though its table names it. Its snapshot may have expired.");
+        return Lists.map(
+                paths, path -> Optional.ofNullable(found.get(path)).orElseThrow(() -> TableFile.missing(path)));
     }
 }

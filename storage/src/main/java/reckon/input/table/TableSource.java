@@ -13,16 +13,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import reckon.input.Database;
-import reckon.input.catalog.AgreedFile;
-import reckon.input.catalog.InputFiles;
-import reckon.input.catalog.ReadOptions;
+import reckon.input.delivery.InputFiles;
+import reckon.input.format.AgreedFile;
+import reckon.input.format.Layout;
+import reckon.input.format.ReadOptions;
+import reckon.input.format.Survey;
+import reckon.input.parquet.ParquetDialect;
 import reckon.input.pin.Pins;
-import reckon.input.site.InputSite.Survey;
+import reckon.input.pin.SharedDeletes;
+import reckon.input.pin.TableExtras;
+import reckon.input.pin.TableFile;
 import reckon.input.site.InputSite.SurveyRequest;
-import reckon.input.site.Layout;
-import reckon.input.site.Origin;
+import reckon.input.store.Origin;
 import reckon.plan.Expr;
 import reckon.plan.Json;
 import reckon.plan.Lists;
@@ -37,23 +40,6 @@ import reckon.plan.SourceSpec;
  * without pieces to scan. So the run's record names the snapshot, and another snapshot is another input.
  */
 public final class TableSource {
-
-    /** @param constants SQL for the columns that the file lacks, by {@link Layout#keyOf key} */
-    public record Extras(
-            SortedMap<String, String> constants, List<TableFile.Deletes> deletes, SharedDeletes.@Nullable Use shared) {
-        private static final Extras NONE = new Extras(new TreeMap<>(), List.of(), null);
-
-        public static Extras of(Source source, int file) {
-            String json = source.pinning() instanceof Pinning.Snapshot table
-                    ? table.extras().get(file)
-                    : null;
-            return json == null ? NONE : Json.TEXT.readValue(json, Extras.class);
-        }
-
-        public List<TableFile.Deletes> allDeletesIn(Source source) {
-            return shared == null ? deletes : Lists.join(deletes, shared.in((Pinning.Snapshot) source.pinning()));
-        }
-    }
 
     private final SourceSpec spec;
     private final TableFolder folder;
@@ -110,10 +96,10 @@ public final class TableSource {
         SharedDeletes shared = new SharedDeletes();
         for (int index = 0; index < files.size(); index++) {
             TableFile file = listed.get(files.get(index).file().path());
-            Extras extras = file == null
-                    ? Extras.NONE
+            TableExtras extras = file == null
+                    ? TableExtras.NONE
                     : extrasOf(file, files.get(index).layout(), imported.contains(file.path()), shared);
-            if (!extras.equals(Extras.NONE)) {
+            if (!extras.equals(TableExtras.NONE)) {
                 allExtras.put(index, Json.TEXT.writeValueAsString(extras));
             }
         }
@@ -140,7 +126,7 @@ public final class TableSource {
                 .flatMap(List::stream)
                 .distinct()
                 .forEach(shared -> deletes.put(shared.path(), shared.bytes()));
-        Layout none = new Layout(List.of(), new TreeMap<>(), null);
+        Layout none = new Layout(List.of(), new ParquetDialect(new TreeMap<>()));
         return Lists.map(folder.find(Lists.join(List.of(snapshot.metadataFile()), deletes.keySet())), file -> {
             require(file.path(), file.bytes(), deletes.getOrDefault(file.path(), file.bytes()), "bytes");
             PinnedFile pinned = new PinnedFile(file.path(), file.bytes(), file.version(), 0, 0, List.of());
@@ -156,7 +142,7 @@ public final class TableSource {
     }
 
     /** @param isImported whether it lacks field ids, so that its partition's values win over those that it stores */
-    private Extras extrasOf(TableFile file, Layout layout, boolean isImported, SharedDeletes shared) {
+    private TableExtras extrasOf(TableFile file, Layout layout, boolean isImported, SharedDeletes shared) {
         SortedMap<String, String> constants = new TreeMap<>();
         file.fallbacks().forEach((name, sql) -> {
             if (layout.positionOf(name) < 0) {
@@ -173,7 +159,7 @@ public final class TableSource {
                                         "CAST(NULL AS " + field.type().sql() + ")"));
             }
         }
-        return new Extras(constants, file.deletes(), shared.useBy(file));
+        return new TableExtras(constants, file.deletes(), shared.useBy(file));
     }
 
     private Map<String, Long> bytesByColumn(Survey survey) {

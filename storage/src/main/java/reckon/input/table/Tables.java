@@ -2,6 +2,7 @@ package reckon.input.table;
 
 import java.util.List;
 import java.util.Map;
+import reckon.input.pin.TableFile;
 import reckon.plan.Expr;
 
 /** Reads the metadata of tables for one admission. Its calls block. */

@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reckon.parquet.Leaf;
 import reckon.parquet.ParquetColumn;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
@@ -27,6 +28,9 @@ public final class StoredTypes {
 
     /** Stands for a field that a file gives no type, since it is NULL as far as is known. DuckDB reads no Parquet as this type. */
     public static final Type NOTHING = Type.of(Type.Kind.UHUGEINT);
+
+    /** What is left of a dropped field must not pass for a later one of its name. */
+    public static final String DROPPED = "\u0001dropped ";
 
     private StoredTypes() {}
 
@@ -131,5 +135,19 @@ public final class StoredTypes {
                     ? Type.of(Type.Kind.TIMESTAMPTZ)
                     : stored == Leaf.NOTHING ? NOTHING : leaf;
         }));
+    }
+
+    /** The part of a stored type that is read. */
+    public static Type withoutDropped(Type type) {
+        if (!type.sql().contains(DROPPED)) {
+            return type;
+        }
+        List<Type> children = Lists.map(type.children(), StoredTypes::withoutDropped);
+        if (type.kind() != Type.Kind.STRUCT) {
+            return Types.withChildren(type, children);
+        }
+        List<String> names = Types.fieldNames(type);
+        List<String> kept = Lists.filter(names, name -> !name.startsWith(DROPPED));
+        return Types.struct(kept, Lists.map(kept, name -> children.get(names.indexOf(name))));
     }
 }

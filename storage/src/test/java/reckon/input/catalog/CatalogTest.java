@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.Input;
 import reckon.input.InputFixture;
+import reckon.input.pin.PublishedFile;
 import reckon.plan.Format;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;

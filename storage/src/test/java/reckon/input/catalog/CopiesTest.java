@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.InputFixture;
+import reckon.input.delivery.InputFiles;
 import reckon.plan.Format;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;

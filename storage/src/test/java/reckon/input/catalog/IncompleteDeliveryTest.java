@@ -16,6 +16,8 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.InputFixture;
+import reckon.input.delivery.Delivery;
+import reckon.input.delivery.InputFiles;
 import reckon.input.site.LocalSite;
 import reckon.input.store.BucketStore;
 import reckon.input.store.FolderStore;
@@ -159,7 +161,7 @@ class IncompleteDeliveryTest extends InputFixture {
         var store = inBucket ? new BucketStore(LocalS3.shared().store(), root, false) : new FolderStore(input.root);
         try (LocalSite site = new LocalSite((_, _) -> store);
                 Catalog catalog = Catalog.shared(site, root, "")) {
-            catalog.recall(() -> ofEarlierRun);
+            catalog.input().recall(() -> ofEarlierRun);
             List<Source> sources =
                     List.of(catalog.pin(new SourceSpec.Files(Format.CSV, List.of(globs), new TreeMap<>())));
             new Delivery(new InputFiles(root, site, new TreeMap<>()), List.of())

@@ -46,7 +46,7 @@ class RunListingTest extends InputFixture {
             input.write(path, "id\n1\n");
         }
         try (Catalog catalog = catalog()) {
-            catalog.keepToFolders(Input.spec("ev/*/a.csv"), Optional.of(List.of("ev/day=1")), List.of());
+            catalog.files(Input.spec("ev/*/a.csv")).keepToFolders(Optional.of(List.of("ev/day=1")), List.of());
             assertThat(pathsOf(catalog.pin(Input.spec("ev/*/a.csv")))).containsExactly("ev/day=1/a.csv");
             assertThat(pathsOf(catalog.pin(Input.spec("ev/*/*.csv")))).isEqualTo(all);
         }
@@ -74,7 +74,7 @@ class RunListingTest extends InputFixture {
         input.write("ev/hof.parquet._COPYING_", "PAR1");
         Files.createSymbolicLink(input.root.resolve("ev/out"), input.root.getParent());
         try (Catalog catalog = catalog()) {
-            catalog.keepTo(Set.of("ev/kiel.parquet"));
+            catalog.input().keepTo(Set.of("ev/kiel.parquet"));
             assertThat(Input.schema(catalog.pin(Input.spec("ev")))).containsExactly("kg INTEGER");
             assertThat(Input.schema(catalog.pin(Input.spec("ev/*.parquet")))).containsExactly("kg INTEGER");
         }

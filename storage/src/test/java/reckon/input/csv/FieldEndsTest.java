@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reckon.input.csv.CsvDialect.Rules;
+import reckon.input.lines.TextFile;
 import reckon.input.text.Spelling;
 
 /** Whatever the bytes and wherever they lie among the masks, the quick way finds what the plain one does. */
@@ -35,7 +36,7 @@ class FieldEndsTest {
                     random.nextInt(10) == 0,
                     false);
             byte[] bytes = text(random, syntax, seed % 100 == 0 ? 400 : 12).getBytes(UTF_8);
-            TextBuffer text = new TextBuffer(new CsvFile.Head(bytes, random.nextBoolean() ? 1 : 0.5), 0);
+            TextBuffer text = new TextBuffer(new TextFile.Head(bytes, random.nextBoolean() ? 1 : 0.5), 0);
             // What an earlier text left in the buffer must not count.
             text.filled -= text.isLast() ? 0 : random.nextInt(Math.min(80, bytes.length));
             goodLines += compare(syntax, text, seed);
@@ -61,7 +62,7 @@ class FieldEndsTest {
             Rules padded = new Rules("utf-8", List.of(""), true, true, CsvDialect.Rejects.FAIL, null, false, List.of());
             Records records = new Records(
                     new CsvDialect(syntax, "", false, false, null, 0, Collections.nCopies(columns, column), padded),
-                    new TextBuffer(new CsvFile.Head(text.getBytes(UTF_8), 1), 0),
+                    new TextBuffer(new TextFile.Head(text.getBytes(UTF_8), 1), 0),
                     bad -> fail(bad.cause()));
             for (int first = 0; records.advance(columns * (1 + random.nextInt(30))); first += records.rows()) {
                 int[] wanted = IntStream.range(0, records.rows()).toArray();

@@ -26,9 +26,10 @@ import reckon.input.Input;
 import reckon.input.InputFixture;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Disputes;
-import reckon.input.site.InputSite.Sample;
-import reckon.input.site.InputSite.SampleRequest;
-import reckon.input.site.InputSite.Survey;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.format.SurveyedFile;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.plan.Json;
 import reckon.plan.Source;
@@ -65,7 +66,7 @@ class MachinesTest extends InputFixture {
 
     private Catalog catalog(int expectedFiles) {
         Catalog catalog = Catalog.onMachines(machines, expectedFiles, input.site, "", "");
-        catalog.remember(disputes);
+        catalog.input().remember(disputes);
         return catalog;
     }
 
@@ -264,8 +265,8 @@ class MachinesTest extends InputFixture {
         machines.clear();
         for (int machine = 0; machine < 500; machine++) {
             int start = machine * 30;
-            List<InputSite.SurveyedFile> files = IntStream.range(start, start + 90)
-                    .mapToObj(file -> new InputSite.SurveyedFile(file % 15_000 + ".parquet", 100, start, "f", 10, 1, 0))
+            List<SurveyedFile> files = IntStream.range(start, start + 90)
+                    .mapToObj(file -> new SurveyedFile(file % 15_000 + ".parquet", 100, start, "f", 10, 1, 0))
                     .toList();
             machines.put("m" + machine, new Machine("") {
                 @Override

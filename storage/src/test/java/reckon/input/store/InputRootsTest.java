@@ -22,6 +22,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.input.Input;
 import reckon.input.scan.Scanner;
+import reckon.input.site.InputRoots;
 import reckon.input.site.InputSite;
 import reckon.input.site.LocalSite;
 import reckon.plan.Source;

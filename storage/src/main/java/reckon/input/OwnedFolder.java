@@ -1,0 +1,93 @@
+package reckon.input;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary folder of plain files that others delete once its process is gone. A lock shows that the process lives, since
+ * its id would mean nothing in another container.
+ */
+public final class OwnedFolder {
+    private static final String LOCK = "owner.lock";
+
+    public final Path path;
+    private final Path parent;
+    private final String prefix;
+    private @Nullable FileChannel held;
+
+    public OwnedFolder(Path parent, String prefix) {
+        this.parent = parent;
+        this.prefix = prefix;
+        path = parent.resolve(prefix + UUID.randomUUID());
+    }
+
+    /** To be called before each use, since a cleaner of temporary folders may have removed it. */
+    public synchronized void make() throws IOException {
+        if (held != null && Files.isDirectory(path)) {
+            return;
+        }
+        sweep();
+        Files.createDirectory(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        path.toFile().deleteOnExit();
+        if (held != null) {
+            held.close();
+        }
+        try {
+            // It gets its name only once it is locked.
+            Path unlocked = path.resolve(LOCK + ".new");
+            held = FileChannel.open(unlocked, CREATE_NEW, WRITE);
+            var _ = held.tryLock();
+            Files.move(unlocked, path.resolve(LOCK)).toFile().deleteOnExit();
+        } catch (IOException e) {
+            remove();
+            throw e;
+        }
+    }
+
+    public void sweep() {
+        entriesOf(parent)
+                .filter(other -> other.getName().startsWith(prefix))
+                .map(File::toPath)
+                .filter(other -> !other.equals(path) && isAbandoned(other))
+                .forEach(OwnedFolder::delete);
+    }
+
+    public void remove() {
+        delete(path);
+    }
+
+    private static boolean isAbandoned(Path folder) {
+        try {
+            if (!Files.isDirectory(folder, NOFOLLOW_LINKS)
+                    || !Files.getOwner(folder, NOFOLLOW_LINKS).getName().equals(System.getProperty("user.name"))) {
+                return false;
+            }
+            try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), WRITE)) {
+                return lock.tryLock() != null;
+            }
+        } catch (IOException | OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    private static void delete(Path folder) {
+        entriesOf(folder).forEach(File::delete);
+        var _ = folder.toFile().delete();
+    }
+
+    private static Stream<File> entriesOf(Path folder) {
+        return Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of);
+    }
+}

@@ -1,0 +1,96 @@
+package reckon.input.catalog;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.input.format.Guessed;
+import reckon.input.text.Guess;
+import reckon.plan.Pinning;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+
+/** SQL sees only names and types, so for its errors this finds the cause in the files that they were guessed from. */
+public final class Hints {
+    private static final Pattern UNKNOWN_COLUMN =
+            Pattern.compile("(?i)column.*(not found|does not exist)|not have a column");
+    private static final Pattern LINE = Pattern.compile(":(\\d{1,9}): ");
+    private static final int MAX_HINTS = 3;
+    private static final String ADVICE =
+            "Declare the type with the option types, and say how values are written with nullstr,"
+                    + " decimal_separator, thousands or dateformat.";
+
+    private Hints() {}
+
+    static List<String> whyText(Guessed source) {
+        return new TreeMap<>(source.reasonsForText())
+                .entrySet().stream()
+                        .map(column -> UndeclaredColumns.sentence(column.getKey(), column.getValue()))
+                        .toList();
+    }
+
+    /** A task's failure. If it is a cast of the very value that made a column text, with that value's place. */
+    public static ReckonException ofCast(ReckonException failure, List<Source> sources) {
+        String message = String.valueOf(failure.getMessage());
+        String quoted = message.replace('"', '\'');
+        return sources.stream()
+                .flatMap(source -> source.pinning() instanceof Pinning.Delivered files
+                        ? files.whyText().stream()
+                        : Stream.<String>empty())
+                .filter(_ -> message.contains("Conversion Error"))
+                .filter(reason -> quoted.contains(reason.replaceFirst("(?s).*?: line \\d+ has (.*)\\. ", "$1")))
+                .findFirst()
+                .map(reason -> with(failure, reason + ADVICE))
+                .orElse(failure);
+    }
+
+    static ReckonException ofBinding(ReckonException failure, String sql, Collection<Guessed> sources) {
+        String message = String.valueOf(failure.getMessage());
+        String hints = "";
+        if (UNKNOWN_COLUMN.matcher(message).find()) {
+            hints = sources.stream().limit(MAX_HINTS).map(Guessed::columns).collect(Collectors.joining(" "));
+        } else if (message.contains("VARCHAR") && failure.kind() == ReckonException.Kind.USAGE) {
+            hints = textColumns(message, sql, sources);
+        }
+        return hints.isEmpty() ? failure : with(failure, hints);
+    }
+
+    /** DuckDB's list of candidates is long, and the cast that it advises would only fail on the value. */
+    private static ReckonException with(ReckonException failure, String hints) {
+        String cause = String.valueOf(failure.getMessage())
+                .replaceFirst("(?s) You might need to add explicit type casts.*", "");
+        return new ReckonException(failure.kind(), cause + (cause.matches("(?s).*[.!]") ? " " : ". ") + hints, failure);
+    }
+
+    /** Those that the pipeline mentions, the nearest to the line of the error first. */
+    private static String textColumns(String message, String sql, Collection<Guessed> sources) {
+        Matcher place = LINE.matcher(message);
+        int line = place.find() ? Integer.parseInt(place.group(1)) - 1 : 0;
+        List<String> lines = sql.lines().toList();
+        Comparator<Map.Entry<String, Guess>> nearest =
+                Comparator.comparingInt(column -> distance(column.getKey(), lines, line));
+        return sources.stream()
+                .flatMap(source -> source.reasonsForText().entrySet().stream())
+                .sorted(nearest.thenComparing(column -> column.getValue().content()))
+                .filter(column -> distance(column.getKey(), lines, line) < Integer.MAX_VALUE)
+                .limit(MAX_HINTS)
+                .map(column -> UndeclaredColumns.sentence(column.getKey(), column.getValue()))
+                .reduce(String::concat)
+                .map(reasons -> reasons + ADVICE)
+                .orElse("");
+    }
+
+    private static int distance(String name, List<String> lines, int from) {
+        Pattern word = Pattern.compile("(?iu)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)");
+        int distance = Integer.MAX_VALUE;
+        for (int line = 0; line < lines.size(); line++) {
+            distance = word.matcher(lines.get(line)).find() ? Math.min(distance, Math.abs(line - from)) : distance;
+        }
+        return distance;
+    }
+}

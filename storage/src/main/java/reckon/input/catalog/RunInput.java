@@ -1,0 +1,228 @@
+package reckon.input.catalog;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Parallel;
+import reckon.input.folders.KeyFolders;
+import reckon.input.format.AgreedFile;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.site.InputSite;
+import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.site.Machines;
+import reckon.input.store.Glob;
+import reckon.plan.Lists;
+import reckon.plan.Mounts;
+import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
+
+/**
+ * Which files a run has: those that its sites list now, or those to which an earlier listing keeps it. Its lock guards all of the
+ * run's {@link Catalog}.
+ */
+public final class RunInput {
+    private final Machines machines;
+    private final InputSite shared;
+    private final String input;
+    private final Surveys surveying;
+    private final RunListing listing = new RunListing();
+    private @Nullable Set<String> wanted;
+    private Optional<AdmittedListing> admitted = Optional.empty();
+    private volatile @Nullable NavigableSet<String> admittedPaths;
+    private Supplier<Collection<String>> earlierInput = List::of;
+    private Optional<Future<Disputes>> disputes = Optional.empty();
+    private volatile boolean trustsGuesses;
+
+    RunInput(Machines machines, InputSite shared, String input) {
+        this.machines = machines;
+        this.shared = shared;
+        this.input = input;
+        this.surveying = new Surveys(machines, shared);
+    }
+
+    String root() {
+        return input;
+    }
+
+    InputSite shared() {
+        return shared;
+    }
+
+    Surveys surveys() {
+        return surveying;
+    }
+
+    /** Takes the listing of a run's first plan. No file that came later is opened or judged. */
+    public synchronized void keepTo(Set<String> paths) {
+        wanted = Set.copyOf(paths);
+    }
+
+    /** Has the sources choose among what {@link Catalog#list} found, and refuses one whose files have changed since. */
+    public synchronized void keepWithin(AdmittedListing first) {
+        admitted = Optional.of(first);
+        admittedPaths = first.paths();
+    }
+
+    /** @param paths by machine, those of its copies that the first plan has pinned */
+    public synchronized void keepToCopies(Map<String, Set<String>> paths) {
+        machines.keepToCopies(paths);
+    }
+
+    /** For a request that repeats or rebuilds a run, which a release with fewer doubts may have admitted. */
+    public void trustGuesses() {
+        trustsGuesses = true;
+    }
+
+    boolean trustsGuesses() {
+        return trustsGuesses;
+    }
+
+    /** Tells which files the key's run has pinned, if it has one. */
+    public synchronized void recall(Supplier<Collection<String>> paths) {
+        earlierInput = paths;
+    }
+
+    public synchronized Supplier<Collection<String>> earlierInput() {
+        Set<String> first = wanted;
+        return first == null ? earlierInput : () -> first;
+    }
+
+    boolean runExists() {
+        return !earlierInput().get().isEmpty();
+    }
+
+    /** Shares with other admissions which copies were seen to differ. Their record is fetched beside the survey. */
+    public synchronized void remember(Disputes known) {
+        if (machines.count() > 0) {
+            disputes = Optional.of(Parallel.start("disputes", () -> {
+                known.recall();
+                return known;
+            }));
+        }
+    }
+
+    /** How long the machines took for the first survey, in words. Empty if there was none. */
+    public synchronized String account() {
+        surveying.finishRound();
+        return machines.account();
+    }
+
+    /** @param folders if only these are to be listed */
+    SurveyRequest requestFor(SourceSpec spec, @Nullable List<String> folders) {
+        return new SurveyRequest(input, spec).within(folders).keptTo(wanted == null ? admittedPaths : wanted);
+    }
+
+    Survey surveyOfAllFolders(SourceSpec spec) {
+        return shared.survey(new SurveyRequest(input, spec).keptTo(admittedPaths));
+    }
+
+    /** Empty if all of its files are to be listed, whatever rows are wanted. */
+    public Optional<KeyFolders> keyFoldersOf(SourceSpec spec) {
+        return Optional.of(spec)
+                .filter(_ -> !isOnMachines(spec) && KeyFolders.mayHave(spec))
+                .map(_ -> new KeyFolders(shared, input, spec, admittedPaths, this::runExists));
+    }
+
+    /** Begins their surveys side by side. */
+    synchronized void begin(List<SurveyRequest> requests) {
+        List<SurveyRequest> ofMachines = Lists.filter(requests, request -> isOnMachines(request.spec()));
+        Lists.filter(requests, request -> !isOnMachines(request.spec())).forEach(surveying::begin);
+        if (!ofMachines.isEmpty()) {
+            surveying.beginRound(ofMachines);
+        }
+    }
+
+    /** @param turn spreads the samples of one source over the machines that have its files */
+    Sample sample(SourceSpec spec, SampleRequest request, int turn) {
+        return isOnMachines(spec) ? machines.sample(request, turn) : shared.sample(request);
+    }
+
+    /** The files that the surveys give a source, which join the run's listing. */
+    List<AgreedFile> settle(SurveyRequest request, SortedMap<String, Survey> bySite, Predicate<String> needed) {
+        SourceSpec spec = request.spec();
+        disputes.filter(_ -> isOnMachines(spec)).map(Parallel::await).ifPresent(known -> known.check(input, bySite));
+        List<String> holders = isOnMachines(spec) ? List.copyOf(bySite.keySet()) : List.of();
+        List<Survey> surveys = List.copyOf(bySite.values());
+        List<AgreedFile> found = AgreedFile.of(surveys, holders);
+        // A path that is none of the source's shows an incomplete delivery. A run that exists must have its repeat
+        // answered.
+        List<Glob> globs = Glob.allOf(spec);
+        AgreedFile.requireReadable(
+                found,
+                surveys,
+                holders,
+                path -> globs.stream().anyMatch(glob -> glob.matches(path)) ? needed.test(path) : !runExists());
+        admitted.ifPresent(first -> first.requireUnchangedIn(found, RunListing.searchedBy(request)));
+        listing.add(request, found);
+        requireMatches(globs, found);
+        return found;
+    }
+
+    /** A survey that has met other files than the run has is made again, since all of its files have had a say in it. */
+    SortedMap<String, Survey> surveyAsListed(SurveyRequest request) {
+        SortedMap<String, Survey> bySite = survey(request);
+        Set<String> met = new HashSet<>();
+        for (Survey survey : bySite.values()) {
+            survey.files().forEach(file -> met.add(file.path()));
+            survey.unreadable().forEach(file -> met.add(file.path()));
+        }
+        Set<String> listed = listing.pathsOf(request, met);
+        return listed.equals(met) ? bySite : survey(request.keptTo(listed));
+    }
+
+    private SortedMap<String, Survey> survey(SurveyRequest request) {
+        return isOnMachines(request.spec())
+                ? surveying.ofMachines(request)
+                : new TreeMap<>(Map.of("", surveying.ofShared(request)));
+    }
+
+    /** Every node can read a mount. */
+    boolean isOnMachines(SourceSpec spec) {
+        if (machines.count() == 0 || spec.published()) {
+            return false;
+        }
+        int mounted = Lists.filter(spec.globs(), Mounts.of(input)::has).size();
+        if (mounted > 0 && mounted < spec.globs().size()) {
+            throw new ReckonException(
+                    USAGE,
+                    "Of " + spec.globs()
+                            + ", some are mounted and some on the workers' own disks. Read them apart, and add UNION ALL.");
+        }
+        return mounted == 0;
+    }
+
+    private void requireMatches(List<Glob> globs, List<AgreedFile> files) {
+        for (Glob glob : globs) {
+            // The first plan has not pinned the files that a glob found only as links to others.
+            if (files.stream()
+                    .noneMatch(file -> globs.size() == 1
+                            || wanted != null
+                            || glob.matches(file.file().path()))) {
+                Mounts mounts = Mounts.of(input);
+                String where = machines.count() == 0 || mounts.has(glob.prefix())
+                        ? ""
+                        : " on any of the " + machines.count() + " machines";
+                throw new ReckonException(
+                        USAGE,
+                        "No file matches '" + glob + "' under " + mounts + where
+                                + ". Names that start with . or _ are skipped unless the path spells them out.",
+                        new NoSuchFileException(input));
+            }
+        }
+    }
+}

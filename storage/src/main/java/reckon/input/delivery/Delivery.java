@@ -1,0 +1,271 @@
+package reckon.input.delivery;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Parallel;
+import reckon.input.site.Inspection;
+import reckon.input.site.SpreadSite;
+import reckon.input.store.Glob;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
+import reckon.plan.night.InputRecord;
+
+/** Checks that one run's input is all there: as its list of expected files says, and no longer being written. */
+public final class Delivery {
+    private static final int MAX_NAMED = 1_000;
+
+    private final InputFiles files;
+    private final SortedMap<String, ExpectedFile> expected = new TreeMap<>();
+    private final SortedMap<String, String> checksums = new TreeMap<>();
+    private final ListedChecksums comparison;
+    private final Map<String, Long> found = new HashMap<>();
+
+    /** @param list empty if none was given */
+    public Delivery(InputFiles files, List<ExpectedFile> list) {
+        this.files = files;
+        this.comparison = new ListedChecksums(files, checksums);
+        for (ExpectedFile file : list) {
+            String path = plain(file.path());
+            ExpectedFile other = expected.put(path, file);
+            if (other != null && !Objects.equals(other.bytes(), file.bytes())) {
+                throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different sizes.");
+            }
+            String earlier = file.checksum() == null ? null : checksums.put(path, file.checksum());
+            if (earlier != null && !earlier.equals(file.checksum())) {
+                throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different checksums.");
+            }
+        }
+    }
+
+    /** Looks for the markers before any source is listed, or one could arrive in between and vouch for a short list. */
+    public void foresee(List<SourceSpec> specs) {
+        List<Glob> globs =
+                specs.stream().flatMap(spec -> globsOf(spec).stream()).toList();
+        found.putAll(files.sizesOf(expected.keySet().stream()
+                .filter(path -> globs.stream().noneMatch(glob -> glob.matches(path)))
+                .toList()));
+    }
+
+    /** For a pipeline that could not be bound. A file that is missing or short is the likely cause, and comes first. */
+    public void requireListedFiles() {
+        found.putAll(files.sizesOf(expected.keySet()));
+        refuse(shortcomings());
+    }
+
+    /** @param beside by path, the checksums that lie beside the files. Those of the list go first. */
+    public void requireAsListed(List<Source> sources, Map<String, String> beside) {
+        beside.forEach((path, sum) -> checksums.putIfAbsent(path, sum));
+        if (expected.isEmpty() && checksums.isEmpty()) {
+            return;
+        }
+        SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
+        pinned.forEach((path, file) -> found.put(path, file.bytes()));
+        List<String> faults = shortcomings();
+        sources.stream()
+                .filter(this::isListed)
+                .flatMap(source -> source.files().stream())
+                .map(PinnedFile::path)
+                .filter(path -> !expected.containsKey(path))
+                .distinct()
+                .forEach(path -> faults.add(path + " is not in the list"));
+
+        refuse(faults);
+        refuse(comparison.compare(pinned, found));
+    }
+
+    /** Refuses a listed file that holds data by its name, and that no source has. Any other is a marker. */
+    public void requireAllRead(List<Source> sources) {
+        if (expected.isEmpty()) {
+            return;
+        }
+        SortedSet<String> unread = new TreeSet<>(expected.keySet());
+        InputRecord.filesOf(sources).forEach(file -> unread.remove(file.path()));
+        foldersOfTables(sources).forEach(table -> unread.removeIf(path -> path.startsWith(table)));
+        List<Glob> globs = sources.stream()
+                .flatMap(source -> globsOf(source.spec()).stream())
+                .toList();
+        List<String> faults = new ArrayList<>();
+        for (String path : unread) {
+            Optional<Glob> near =
+                    globs.stream().filter(glob -> glob.nearlyMatches(path)).findFirst();
+            if (near.isPresent()) {
+                faults.add(path + " would not be read, since '" + near.get() + "' does not match it");
+            } else if (Glob.namesData(path)) {
+                faults.add(
+                        path
+                                + " would not be read, since no path of the pipeline matches it; read it, or take it off the list");
+            }
+        }
+        refuse(faults);
+    }
+
+    private static Stream<String> foldersOfTables(List<Source> sources) {
+        return sources.stream()
+                .filter(source -> source.spec() instanceof SourceSpec.Table)
+                .flatMap(source -> source.files().stream())
+                .map(PinnedFile::path)
+                .filter(path -> path.contains(".metadata.json"))
+                .map(path -> path.replaceFirst("(metadata/)?[^/]*\\z", ""));
+    }
+
+    /** After {@link #requireAsListed}: without the copies whose listed checksum could not be compared. */
+    public Pipeline withComparedCopies(Pipeline pipeline) {
+        return pipeline.withSources(Lists.map(pipeline.sources(), comparison::withComparedCopies));
+    }
+
+    /** A table says itself which files it has, so those that are listed are only markers. */
+    private static List<Glob> globsOf(SourceSpec spec) {
+        return spec.published() || spec instanceof SourceSpec.Table ? List.of() : Glob.allOf(spec);
+    }
+
+    /** Whether the list says which files this source has. */
+    public boolean isListed(Source source) {
+        List<Glob> globs = globsOf(source.spec());
+        return expected.keySet().stream().anyMatch(path -> globs.stream().anyMatch(glob -> glob.matches(path)));
+    }
+
+    /**
+     * Waits until the files that may still grow have been quiet, and refuses one that grows meanwhile.
+     *
+     * @param onWait is told what it waits for
+     */
+    public void awaitWriters(List<Source> sources, Consumer<String> onWait) {
+        Map<PinnedFile, Long> unlisted = mayStillGrow(sources);
+        Map<PinnedFile, Long> recent = new LinkedHashMap<>(unlisted);
+        QuietTimes.forgetOld();
+        recent.replaceAll((file, written) -> QuietTimes.millisLeft(files.root(), file, written));
+        recent.values().removeIf(left -> left <= 0);
+        recent.keySet().stream()
+                .findFirst()
+                .ifPresent(file -> onWait.accept(
+                        file.path() + ", which may still be written (no wait if --expect lists its size)"));
+        try {
+            Thread.sleep(recent.values().stream().reduce(0L, Math::max));
+        } catch (InterruptedException e) {
+            throw Parallel.interrupted(e);
+        }
+        // The commit may have to do without some copies of a file, so their writers are looked for while all are here.
+        requireSizes(unlisted.keySet().stream()
+                .filter(file -> recent.containsKey(file) || file.holders().size() > 1)
+                .toList());
+    }
+
+    /** Before the commit. A slow writer may have gone on after its file was read. */
+    public void requireFinished(List<Source> sources) {
+        requireSizes(mayStillGrow(sources).keySet());
+    }
+
+    /** The plain text files of folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
+    private Map<PinnedFile, Long> mayStillGrow(List<Source> sources) {
+        Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
+        for (Source source : sources) {
+            if (source.spec().format().isText()) {
+                Map<String, Long> times = PinnedCopies.writtenMillis(source);
+                for (PinnedFile file : source.files()) {
+                    long written = times.getOrDefault(file.path(), 0L);
+                    if (files.isInAFolder(file.path())
+                            && listedBytes(file.path()) == null
+                            && !checksums.containsKey(file.path())
+                            && !Copies.isPacked(file.path())) {
+                        recent.put(file, written);
+                    }
+                }
+            }
+        }
+        return recent;
+    }
+
+    /**
+     * Only a pinned copy tells whether a file is finished: any other may have been taken while its writer stalled. One
+     * must be seen, and all that are seen must agree.
+     */
+    private void requireSizes(Collection<PinnedFile> pinned) {
+        Map<String, List<Inspection.Found>> copies = files.lookForWriters(pinned);
+        pinned.forEach(file -> copies.getOrDefault(file.path(), List.of()).forEach(copy -> requireAtRest(file, copy)));
+        for (PinnedFile file : pinned) {
+            if (!copies.containsKey(file.path()) && !file.holders().isEmpty()) {
+                boolean isOneAway = file.holders().stream()
+                        .map(holder -> files.machines().get(holder))
+                        .anyMatch(machine -> machine == null || !machine.sendsHeartbeats());
+                throw new ReckonException(
+                        ReckonException.Kind.TRANSIENT,
+                        "No machine with %s answers, so it may have grown; it is on %s. --expect with its size needs no such look."
+                                .formatted(file.path(), String.join(", ", file.holders())),
+                        isOneAway ? new SpreadSite.Silence() : null);
+            }
+        }
+    }
+
+    private static void requireAtRest(PinnedFile file, Inspection.Found copy) {
+        if (copy.bytes() != file.bytes()) {
+            throw new ReckonException(
+                    DATA,
+                    "%s is still being written: it went from %d to %d bytes. Repeat the command when it is complete."
+                            .formatted(file.path(), file.bytes(), copy.bytes()));
+        }
+        if (copy.beingWritten()) {
+            throw new ReckonException(
+                    DATA,
+                    file.path()
+                            + " is still being written: a process has it open for writing. Repeat the command when that has closed it, or list its size with --expect if it is complete.");
+        }
+    }
+
+    private @Nullable Long listedBytes(String path) {
+        ExpectedFile file = expected.get(path);
+        return file == null ? null : file.bytes();
+    }
+
+    private List<String> shortcomings() {
+        List<String> faults = new ArrayList<>();
+        expected.forEach((path, file) -> {
+            Long bytes = found.get(path);
+            if (bytes == null) {
+                faults.add(path + " is missing");
+            } else if (file.bytes() != null && !file.bytes().equals(bytes)) {
+                faults.add(path + " has " + bytes + " bytes instead of " + file.bytes());
+            }
+        });
+        return faults;
+    }
+
+    private void refuse(List<String> faults) {
+        if (!faults.isEmpty()) {
+            throw new ReckonException(
+                    DATA,
+                    "The input under " + files.mounts() + " is not as "
+                            + (expected.isEmpty() ? "the checksums beside its files say" : "--expect lists it")
+                            + ":\n  "
+                            + String.join("\n  ", faults.subList(0, Math.min(MAX_NAMED, faults.size())))
+                            + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""),
+                    found.keySet().containsAll(expected.keySet()) ? null : new NoSuchFileException(files.root()));
+        }
+    }
+
+    private static String plain(String listed) {
+        return String.join("/", Glob.namesOf(listed));
+    }
+}

@@ -1,0 +1,110 @@
+package reckon.input.delivery;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import reckon.input.site.Inspection;
+import reckon.input.site.Inspection.Found;
+import reckon.input.site.Inspection.Wanted;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+
+/** Compares every copy of some files with the checksums that their sender gave. Pinning then holds a run to those versions. */
+final class ListedChecksums {
+    private final InputFiles files;
+    private final SortedMap<String, String> listed;
+    private final Map<String, PinnedFile> pinned = new HashMap<>();
+    private final Map<String, Set<String>> answered = new HashMap<>();
+
+    /** @param listed by path */
+    ListedChecksums(InputFiles files, SortedMap<String, String> listed) {
+        this.files = files;
+        this.listed = listed;
+    }
+
+    /** Has the files read whole, and says which copies differ. */
+    List<String> compare(Map<String, PinnedFile> ofSources, Map<String, Long> sizes) {
+        pinned.putAll(ofSources);
+        List<Wanted> wanted = listed.entrySet().stream()
+                .map(file -> new Wanted(
+                        file.getKey(),
+                        List.of(),
+                        "",
+                        List.of(),
+                        false,
+                        new Inspection.Digest(
+                                ExpectedFile.algorithmOf(file.getValue()), sizes.getOrDefault(file.getKey(), 0L))))
+                .toList();
+        SortedSet<String> faults = new TreeSet<>();
+        files.askEach(
+                wanted,
+                this::machinesToAsk,
+                true,
+                (machine, copy) -> judge(machine, copy, faults),
+                this::allHaveAnswered);
+        for (String path : listed.keySet()) {
+            if (faults.isEmpty() && !answered.containsKey(path)) {
+                throw files.unanswered(path);
+            }
+        }
+        return List.copyOf(faults);
+    }
+
+    /** A machine that fell silent before it gave a file's checksum holds no copy of it for this run. */
+    Source withComparedCopies(Source source) {
+        return source.spec().published()
+                ? source
+                : new Source(
+                        source.spec(),
+                        source.fields(),
+                        Lists.map(source.files(), this::withComparedCopies),
+                        source.pinning());
+    }
+
+    private PinnedFile withComparedCopies(PinnedFile file) {
+        Set<String> compared = answered.get(file.path());
+        return compared == null
+                ? file
+                : new PinnedFile(
+                        file.path(),
+                        file.bytes(),
+                        file.fingerprint(),
+                        file.rows(),
+                        file.pieces(),
+                        Lists.filter(file.holders(), compared::contains));
+    }
+
+    private void judge(String machine, Found copy, Set<String> faults) {
+        answered.computeIfAbsent(copy.path(), _ -> new HashSet<>()).add(machine);
+        if (!copy.checksum().equals(listed.get(copy.path()))) {
+            faults.add("%s%s has the checksum %s instead of %s"
+                    .formatted(
+                            copy.path(),
+                            machine.isEmpty() ? "" : " on " + machine,
+                            copy.checksum(),
+                            listed.get(copy.path())));
+        }
+    }
+
+    /** A marker, which no source reads, can be anywhere. */
+    private Collection<String> machinesToAsk(String path) {
+        return pinned.containsKey(path)
+                ? pinned.get(path).holders()
+                : files.machines().keySet();
+    }
+
+    private boolean allHaveAnswered() {
+        return answered.size() == listed.size()
+                && answered.entrySet().stream()
+                        .allMatch(file -> !pinned.containsKey(file.getKey())
+                                || file.getValue().containsAll(machinesToAsk(file.getKey())));
+    }
+}

@@ -1,0 +1,2 @@
+/** Whether the pinned files are the whole delivery, each once and at rest. */
+package reckon.input.delivery;
