@@ -5,6 +5,6 @@
   `top_n_window_elimination` fetched the wrong column by row id.
 - **Fix.** Planned SQL now loses every optimiser that written SQL does. Both lose the three that merge equal formulas, and the three that scan a source twice. The cost has not been measured.
 - **A wrong guess.** We expected `common_aggregate` to end it for aggregates, but the binder itself merges them, and the run and the reference agreed on the wrong day.
-  Any constant spelling is folded again, so `NestedIntervals` refuses two such constants in a statement with aggregates. `CASE` keeps them apart.
-- **What stays.** It finds constants in brackets that spell their intervals. Two aggregates over `list_value(...)`, a cast text or a macro's argument are not seen.
+  Any constant spelling is folded again, so `NestedIntervals` refuses two such constants in a statement with aggregates. A test then showed a difference for windows too, so they count as well. `CASE` keeps them apart.
+- **What stays.** It finds lists, structs and maps that spell their intervals. A cast text is not seen, which a test shows, nor is a list of a macro's arguments.
 - **Tests.** `MendsTest`.

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.sql.reference.ReferenceRun;
 
@@ -392,5 +393,15 @@ class AsReleasedTest {
         assertThatThrownBy(() ->
                         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
                 .hasMessageContaining("give that column an alias");
+    }
+
+    @Test
+    void aJoinedTextWithAMacrosParameterKeepsItsName() {
+        List<String> rows = rows(engine.check("""
+                CREATE MACRO joined(c) AS TABLE SELECT concat_ws('x', c, [i]) FROM 't/*.parquet' WHERE i = 1;
+                CREATE TABLE result AS SELECT name FROM (UNPIVOT (FROM joined(2)) ON COLUMNS(*))""", InProcess.OPTIONS));
+        ExpectedToFail.because(
+                "its rewrite calls no function of Reckon's, and so is not refused",
+                () -> assertThat(rows.getFirst()).doesNotContain("CAST"));
     }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -260,6 +261,17 @@ class MendsTest {
         String twins = pipeline("", query.formatted("[INTERVAL 1 MONTH][id]", "[INTERVAL 30 DAY][id]"));
         assertThatThrownBy(() -> engine.plan(twins, InProcess.OPTIONS)).hasMessageContaining("with CASE");
         assertThatThrownBy(() -> reference(twins, out)).hasMessageContaining("with CASE");
+        String called = query.formatted("list_value(to_months(1))[id]", "list_value(to_days(30))[id]");
+        assertThatThrownBy(() -> engine.plan(pipeline("", called), InProcess.OPTIONS))
+                .hasMessageContaining("with CASE");
+        String cast = query.formatted("('[1 month]'::INTERVAL[])[id]", "('[30 days]'::INTERVAL[])[id]");
+        String ofTexts = rows(engine.run(pipeline("", cast), InProcess.OPTIONS));
+        ExpectedToFail.because(
+                "both get the first one's list", () -> assertThat(ofTexts).isEqualTo("1,3"));
+        String windows =
+                query.replace("%s))", "%s) OVER ())").formatted("[INTERVAL 1 MONTH][id]", "[INTERVAL 30 DAY][id]");
+        assertThatThrownBy(() -> engine.plan(pipeline("", windows), InProcess.OPTIONS))
+                .hasMessageContaining("with CASE");
         String advised =
                 query.formatted("CASE id WHEN 1 THEN INTERVAL 1 MONTH END", "CASE id WHEN 1 THEN INTERVAL 30 DAY END");
         assertThat(rows(engine.check(pipeline("", advised), InProcess.OPTIONS))).isEqualTo("1,3");
