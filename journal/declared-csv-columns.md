@@ -32,10 +32,10 @@ so what it prints reads the sample. `UndeclaredColumnsTest` pastes each line and
   `nullstr` is advised only for usual marks such as `n/a`. For `GUEST` or `0x10` the advice is `VARCHAR`.
 - **`1.1` beside `1.10` in one file.** As a number, as in DuckDB, it would merge tariffs that 0.15.0 kept apart. As text without a guard, `9.5`, `9.50` and `10.25` would sort wrongly.
   It stays text if all points stand in one place, since text then sorts as numbers do, and is refused otherwise. In two files of a pipeline that does not bill they are now one number, as in DuckDB. 0.15.0 refused a grouping there, and that guard is lost.
-- **`1E2` beside `100`** stays a code if all values have one length and at least half have the E.
+- **`1E2` beside `100`** stays text for a pipeline that does not bill, if all values have one length, and either all have the E, or half do and two spell one number. A first version asked only for the half, and so let `900` sort above `1E3`.
 - **A column that is empty in the sample** fails the scan at its first number if it is read. It used to fail only if it was ordered. One case that only counted such values now needs a declaration.
-- **`1.250` in a type with fewer than three decimals** needs an option beside commas too. Simply returning `WITH_FEW_DECIMALS` had two costs. It turned off the quick reading of
-  every fraction in such a column, since a doubted point was never usual. Now only a value with exactly three decimals takes the slow way. And `1.255` stopped a night with `store_rejects`
+- **`1.250` in a type with fewer than three decimals** needs an option beside commas too. Simply returning `WITH_FEW_DECIMALS` had two costs. By the code, it would turn off the quick reading of
+  every fraction in such a column, since a doubted point was never usual. Now only a value with exactly three decimals takes the slow way; this was not timed. And `1.255` stopped a night with `store_rejects`
   where it had been a reject, which two tests showed. `IF_IT_WOULD_FIT` doubts only what the type would have taken.
 - **A header of words** is checked against the names in the SQL's tokens. The bound plan cannot tell, since `c(name, city)` renames the columns by position. Strings and comments do not count.
 - **Guessed integers.** While any source has one, a text with a leading zero does not become a `BIGINT` or `HUGEINT` unasked (`ComparedTexts`). No column is traced. Guarding every integer type would have refused the

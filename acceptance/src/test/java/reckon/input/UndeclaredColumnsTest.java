@@ -49,9 +49,19 @@ class UndeclaredColumnsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "9|10|-3", "2027-01-04|2027-01-05", "2027-01-04 10:15:00", "10:15:00", "true|False", "007|12|1e3",
-                        "+4930|17",
-                "Acme|Beta|n/a", "1E2|2E5|100", "1A3|12|7", "M|F", "DE|NO|SE", "12|14|12a", "2027-01|2027-02"
+                "9|10|-3",
+                "2027-01-04|2027-01-05",
+                "2027-01-04 10:15:00",
+                "10:15:00",
+                "true|False",
+                "007|12|1e3",
+                "+4930|17",
+                "Acme|Beta|n/a",
+                "1A3|12|7",
+                "M|F",
+                "DE|NO|SE",
+                "12|14|12a",
+                "2027-01|2027-02"
             })
     void plainValuesCodesAndWordsNeedNothing(String values) throws IOException {
         column("a.csv", values);
@@ -65,6 +75,7 @@ class UndeclaredColumnsTest {
             12345678901234567.89      ~ 12345678901234567.89  ~ types = {'v': 'DECIMAL(38,2)'}
             1.25E7|0.5                ~ 12500000.0|0.5        ~ types = {'v': 'DOUBLE'}
             1.1|1.10                  ~ 1.10|1.10             ~ types = {'v': 'DECIMAL(18,2)'}
+            1E2|100                   ~ 100.0|100.0           ~ types = {'v': 'DOUBLE'}
             t|f                       ~ true|false            ~ types = {'v': 'BOOLEAN'}
             Yes|no|N                  ~ true|false|false      ~ types = {'v': 'BOOLEAN'}
             04.01.2027                ~ 2027-01-04            ~ types = {'v': 'DATE'}
@@ -86,6 +97,7 @@ class UndeclaredColumnsTest {
     @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
             9.5|10.25|.5e3   ~ 9.5|10.25|500.0    ~ types = {'v': 'DOUBLE'}
             100|200|1E3      ~ 100.0|200.0|1000.0 ~ types = {'v': 'DOUBLE'}
+            900|1E3          ~ 900.0|1000.0       ~ types = {'v': 'DOUBLE'}
             7.0|NaN          ~ 7.0|nan            ~ types = {'v': 'DOUBLE'}
             9|10|0x10        ~ 9|10|0x10          ~ types = {'v': 'VARCHAR'}
             9|10|GUEST       ~ 9|10|GUEST         ~ types = {'v': 'VARCHAR'}

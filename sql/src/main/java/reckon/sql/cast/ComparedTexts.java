@@ -42,7 +42,7 @@ public final class ComparedTexts {
 
     static final String BESIDE_A_GUESS =
             "without its leading zero, and an undeclared column of integers may hold such codes."
-                    + " Declare that column as VARCHAR, or cast the text";
+                    + " Declare that column as TEXT, or cast the text";
 
     private static final Pattern SEARCHES = Pattern.compile(
             "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");

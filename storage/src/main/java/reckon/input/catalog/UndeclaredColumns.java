@@ -134,7 +134,9 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
             if (!found.needsOptions() && guess.samples().stream().anyMatch(PointDoubt::mayBeGrouped)) {
                 notes.add("If a point marks thousands, as in 1.250, add thousands = '.', decimal_separator = ','. ");
             }
-            nulls.addAll(found.nulls());
+            if (nulls.addAll(found.nulls())) {
+                notes.add("The option nullstr holds for every column. ");
+            }
             files.declared().forEach(declared -> types.put(declared.name(), declared.type()));
             put(types, column, found.type());
         }

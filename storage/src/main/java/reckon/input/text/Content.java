@@ -107,18 +107,27 @@ public enum Content {
                 odd++;
             }
         }
-        if (odd * VALUES_FOR_AN_ODD_ONE > numbers + others || areCodesWithE(texts)) {
+        if (odd * VALUES_FOR_AN_ODD_ONE > numbers + others) {
             return CODES;
         }
         if (words > numbers + others || numbers + others == 0) {
             return WORDS;
         }
-        return others > numbers || (!hasGaps && sortAsNumbers(texts)) ? VALUES : NUMBERS;
+        return others > numbers || areCodesWithE(texts) || (!hasGaps && sortAsNumbers(texts)) ? VALUES : NUMBERS;
     }
 
+    /** As the bays 1E2 and 100, which spell one number, but not as 1E3 beside 900. */
     private static boolean areCodesWithE(List<String> texts) {
+        int withE = Lists.filter(texts, CODE_WITH_E).size();
         return texts.stream().map(String::length).distinct().count() == 1
-                && Lists.filter(texts, CODE_WITH_E).size() * 2 >= texts.size();
+                && texts.stream().allMatch(whole("\\d+(E\\d+)?"))
+                && (withE == texts.size()
+                        || (withE * 2 >= texts.size()
+                                && texts.stream()
+                                                .map(Double::valueOf)
+                                                .distinct()
+                                                .count()
+                                        < texts.size()));
     }
 
     /** As the tariffs 1.1, 1.10 and 2.5 do, whose points stand in one place. */
