@@ -12,7 +12,12 @@
     <module>sql</module>
     <module>planner</module>
     <module>columns</module>
+    <module>parquet</module>
+    <module>stores</module>
     <module>storage</module>
+    <module>formats</module>
+    <module>csv</module>
+    <module>input</module>
     <module>iceberg</module>
     <module>kernel</module>
     <module>scheduler</module>

@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
-      <artifactId>reckon-storage</artifactId>
+      <artifactId>reckon-stores</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

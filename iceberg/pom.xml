@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>
-      <artifactId>reckon-storage</artifactId>
+      <artifactId>reckon-input</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

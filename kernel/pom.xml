@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
-      <artifactId>reckon-storage</artifactId>
+      <artifactId>reckon-input</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

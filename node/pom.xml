@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>
+      <artifactId>reckon-csv</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
       <artifactId>reckon-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -69,7 +74,7 @@
       <dependencies>
         <dependency>
           <groupId>dev.reckon</groupId>
-          <artifactId>reckon-storage</artifactId>
+          <artifactId>reckon-stores</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>
           <scope>test</scope>
