@@ -24,7 +24,7 @@ record Preflight(Majority majority, Publisher publisher) {
         });
         try {
             refuseIfRetired(key);
-            return PlanningThread.call(planning::get, () -> {
+            return PlanningThread.call(planning, () -> {
                 if (place.isDone()) {
                     var _ = Parallel.await(place);
                 }

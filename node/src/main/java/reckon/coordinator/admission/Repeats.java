@@ -94,8 +94,10 @@ record Repeats(Majority majority, Warehouse warehouse, InputVersions versions, B
     }
 
     private static boolean differsOnlyInItsDigest(RunProfile first, RunProfile asked) {
-        return first.night() instanceof Night then
-                && asked.night() instanceof Night now
+        Night then = first.night();
+        Night now = asked.night();
+        return then != null
+                && now != null
                 && then.timeZone().equals(now.timeZone())
                 && !then.request().equals(now.request())
                 && (asked.replaces() == null || asked.replaces().equals(first.replaces()));

@@ -21,7 +21,7 @@ import reckon.plan.ReckonException;
 /**
  * The routes of namespaces, and those of the Iceberg REST catalog.
  *
- * @param leadership throws unless this coordinator leads
+ * @param catalog throws unless this coordinator leads, as does the publisher
  */
 public record CatalogApi(
         Address address, RecordedAnswers answers, Supplier<CatalogHost> catalog, Supplier<Publisher> publisher) {

@@ -34,7 +34,7 @@ public final class CatalogHost implements Ledger {
     private static final Duration RETRY = Duration.ofSeconds(30);
 
     private final Majority majority;
-    private final Warehouse warehouse;
+
     private final String warehouseAddress;
     private final Publisher publisher;
     private final long term;
@@ -44,7 +44,7 @@ public final class CatalogHost implements Ledger {
     private CatalogHost(
             Majority majority, Warehouse warehouse, String warehouseAddress, Publisher publisher, long term) {
         this.majority = majority;
-        this.warehouse = warehouse;
+
         this.warehouseAddress = warehouseAddress;
         this.publisher = publisher;
         this.term = term;

@@ -46,7 +46,7 @@ import tools.jackson.databind.node.ObjectNode;
  * The routes that compare two runs. The workers do that in a trial, whose key follows from the question. So a repeat finds
  * the answer, under any leader, until it expires.
  *
- * @param leadership throws unless this coordinator leads
+ * @param publisher throws unless this coordinator leads, as does the admission
  */
 public record DifferencesApi(
         Majority majority,

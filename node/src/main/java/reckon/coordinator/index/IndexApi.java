@@ -27,7 +27,7 @@ import reckon.warehouse.Warehouse;
 /**
  * The routes by which an operator looks after the unique indexes.
  *
- * @param leadership throws unless this coordinator leads
+ * @param builder throws unless this coordinator leads
  */
 public record IndexApi(Majority majority, Warehouse warehouse, Supplier<ClaimBuilder> builder) {
     private record Listing(List<Index> indexes) {}
