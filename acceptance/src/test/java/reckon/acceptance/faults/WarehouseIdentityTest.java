@@ -344,12 +344,13 @@ class WarehouseIdentityTest {
     void workerOnAnotherStoreIsKeptOutAndNothingCommitsWithoutItsFiles() throws IOException {
         Bucket real = bucket("real");
         Bucket other = bucket("other");
-        // It claims to have every object, and keeps none.
+        // It claims to have every object, and keeps none. It passes the probe of conditional writes.
         HttpServer lossy =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
                     request.getRequestBody().readAllBytes();
                     request.getResponseHeaders().putAll(Map.of("ETag", List.of("1"), "Content-Length", List.of("0")));
-                    request.sendResponseHeaders(200, -1);
+                    boolean isProbe = request.getRequestURI().getPath().contains("/probes/");
+                    request.sendResponseHeaders(isProbe ? 412 : 200, -1);
                     request.close();
                 });
         lossy.start();
