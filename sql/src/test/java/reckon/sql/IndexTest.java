@@ -203,18 +203,10 @@ class IndexTest {
     @ValueSource(
             strings = {
                 "current_date",
-                "date_trunc('month', now())",
-                "strftime(now(), '%Y-%m')",
-                "strftime(now() - INTERVAL 30 MINUTE, '%Y%m%d%H')",
-                "time_bucket(INTERVAL 15 MINUTE, now())",
-                "left(now()::VARCHAR, 10)",
-                "epoch_ms(now()) // 86400000",
-                "coalesce(to_timestamp(a), now())::DATE",
-                "date_diff('day', to_timestamp(a), now())",
-                "date_trunc(a::VARCHAR, now())",
-                "timezone(a::VARCHAR, now())::DATE",
-                "CASE WHEN to_timestamp(a) < now() THEN 'late' ELSE 'due' END",
-                "arg_max(a, coalesce(to_timestamp(a), now())) OVER ()"
+                "strftime(current_date::TIMESTAMPTZ, '%Y-%m')",
+                "date_trunc('month', today()::TIMESTAMPTZ)",
+                "(current_date - to_timestamp(a)::DATE) // 30",
+                "year(age(to_timestamp(a)))"
             })
     void theRunsPeriodMayBeAKey(String period) {
         assertThat(bind(onQuery("SELECT a || " + period + " AS k FROM billed"), "UTC")
@@ -257,28 +249,18 @@ class IndexTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT list_filter([a], x -> to_timestamp(x) < now())[1] AS k FROM billed",
-                "SELECT list_transform([a], x -> x || strftime(now(), '%Y-%m'))[1] AS k FROM billed",
-                "SELECT s.id AS k FROM (SELECT unnest(list_transform([a], x -> {'id': x, 'at': now()})) AS s FROM billed)",
-                "SELECT s.id AS k FROM (SELECT unnest(list({'id': a, 'at': now()})) AS s FROM billed)",
-                "SELECT unnest([x FOR x IN [a] IF to_timestamp(x) < now()]) AS k FROM billed",
-                "SELECT CASE WHEN getvariable('day') = '' THEN now() ELSE to_timestamp(a) END AS k FROM billed",
-                "SELECT (CASE WHEN second(t) < 30 THEN t ELSE t + INTERVAL 1 MINUTE END)::DATE AS k FROM (SELECT now() AS t)",
-                "SELECT now() AS t, a AS k FROM billed WHERE to_timestamp(a) < now() ORDER BY t LIMIT 100%",
-                "SELECT t, e.key AS k FROM (SELECT now() AS t, a FROM billed), json_each(to_json(a)) e",
-                "SELECT t, a AS k FROM (SELECT now() AS t, a FROM billed), json_each(to_json([t])) e",
-                "SELECT t, l.a AS k FROM billed l ASOF JOIN (SELECT now() AS t, a FROM billed) r ON l.a >= r.a AND l.a + r.a > 1",
+                "SELECT a AS k, now() AS billed_at, uuid() AS line FROM billed WHERE to_timestamp(a) < now()",
+                "SELECT b.a AS k FROM billed b LEFT JOIN billed r ON b.a = r.a AND now() BETWEEN to_timestamp(r.a) AND to_timestamp(r.a + b.a)",
+                "SELECT a AS k, count(*) FILTER (to_timestamp(a) < now()) AS late, row_number() OVER (ORDER BY hash(a, now())) FROM billed GROUP BY a",
+                "SELECT a AS k, try(localtimestamp - to_days(a)), strftime(now(), '%Y') || a, ago(INTERVAL 1 DAY), current_time FROM billed",
+                "SELECT a AS k, row_number() OVER (ORDER BY random()), uuid()::VARCHAR FROM billed WHERE random() < 0.5",
+                "SELECT a AS k FROM billed QUALIFY row_number() OVER (ORDER BY hash(a, now())) <= 5",
+                "SELECT a || r AS k, now() FROM billed, range(day(current_date)) t(r)",
+                "SELECT CASE WHEN getvariable('day') = '' THEN now() ELSE to_timestamp(a) END AS t, a AS k FROM billed",
                 "SELECT (SELECT max(now()) FROM billed i WHERE i.a = o.a) AS t, (SELECT min(a) FROM billed i WHERE i.a > o.a) AS k FROM billed o",
-                "SELECT #3 AS k FROM (PIVOT billed ON a IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20) USING max(a) AS a, max(now()) AS t)",
-                "SELECT a AS k, len([union_value(n := 1)] || [union_value(n := a)]), [1::VARIANT] || [a::VARIANT] IS NULL, now() FROM billed",
                 "SELECT a AS k, max(now()) AS t FROM billed GROUP BY ROLLUP (a)",
                 "SELECT to_timestamp(a) AS k FROM billed EXCEPT SELECT now()",
-                "SELECT k FROM billed, generate_series(to_timestamp(a), now(), INTERVAL 1 MINUTE) g(k)",
-                "FROM generate_series(today()::TIMESTAMPTZ, now(), INTERVAL 1 MINUTE) g(k)",
-                "SELECT t::DATE AS k FROM generate_series(now() - INTERVAL 3 DAY, now(), INTERVAL 1 DAY) g(t)",
-                "WITH RECURSIVE r(t, k) AS (SELECT now(), a FROM billed UNION SELECT t, k + 1 FROM r WHERE k < 3) FROM r",
-                "WITH RECURSIVE r(k) AS (SELECT to_timestamp(a) FROM billed UNION SELECT k + INTERVAL 1 MONTH FROM r WHERE k < now()) FROM r",
-                "WITH RECURSIVE r(t) AS (SELECT now() UNION SELECT t - INTERVAL 1 MONTH FROM r WHERE year(t) > 2020) SELECT t::DATE AS k FROM r"
+                "WITH RECURSIVE r(k) AS (SELECT to_timestamp(a) FROM billed UNION SELECT k + INTERVAL 1 MONTH FROM r WHERE k < current_date) FROM r"
             })
     void aSteadyKeyMayStandBesideTheInstant(String query) {
         assertThat(bind(onQuery(query), "UTC").indexes()).hasSize(1);
@@ -339,57 +321,48 @@ class IndexTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "WITH RECURSIVE r(k, stop) AS (SELECT to_timestamp(a), least(to_timestamp(a) + INTERVAL 1 MONTH, now()) FROM billed UNION ALL SELECT stop, least(stop + INTERVAL 1 MONTH, now()) FROM r WHERE stop < now()) FROM r",
-                "WITH RECURSIVE r(k, stop, until) AS (SELECT make_timestamp(a), least(make_timestamp(a + 9), localtimestamp), least(make_timestamp(a + 99), localtimestamp) FROM billed UNION ALL SELECT stop, least(stop + INTERVAL 1 MONTH, until), until FROM r WHERE k IS NOT NULL AND until > stop) FROM r",
-                "WITH RECURSIVE r(k, stop) AS (SELECT to_timestamp(a), now() FROM billed UNION ALL SELECT k + INTERVAL 1 MONTH, least(k + INTERVAL 2 MONTH, now()) FROM r WHERE k < least(stop, now())) FROM r",
-                "WITH RECURSIVE r(t) AS (SELECT to_timestamp(a) FROM billed UNION SELECT least(t + INTERVAL 1 MONTH, now()) FROM r WHERE t < now()) SELECT strftime(t, '%Y-%m') AS k FROM r",
-                "SELECT row_number() OVER (ORDER BY now() - to_timestamp(a)) AS k FROM billed",
-                "SELECT row_number() OVER (PARTITION BY md5(now()::VARCHAR) ORDER BY coalesce(to_timestamp(a), now())) AS k FROM billed",
-                "SELECT a AS k FROM billed QUALIFY row_number() OVER (ORDER BY hash(a, now())) <= 5",
-                "SELECT row_number() OVER (ORDER BY a) AS k FROM (FROM billed ORDER BY hash(a, now()) LIMIT 5)",
-                "SELECT a || count(*) FILTER (to_timestamp(a) BETWEEN now() - INTERVAL 1 DAY AND now()) AS k FROM billed GROUP BY a",
-                "SELECT a || floor(epoch(now() - to_timestamp(a)) / 86400) AS k FROM billed",
-                "SELECT a || try(coalesce(to_timestamp(a), now())::DATE) AS k FROM billed",
-                "SELECT a || row_number() OVER (ORDER BY now() - t) AS k FROM billed, range(today()::TIMESTAMPTZ, now(), INTERVAL 1 HOUR) r(t)",
-                "SELECT a || (a * epoch(now() - to_timestamp(a)) > 100) AS k FROM billed",
-                "SELECT a * date_diff('day', to_timestamp(a), now()) AS k FROM billed",
-                "SELECT strftime(lead(to_timestamp(a), 1, now()) OVER (ORDER BY a), '%Y-%m') AS k FROM billed",
-                "SELECT CASE WHEN to_timestamp(a) > now() THEN error(a || ' lies after ' || now()) ELSE a END AS k FROM billed",
-                "SELECT len(generate_series(to_timestamp(a), now(), INTERVAL 1 MONTH)) AS k FROM billed",
-                "SELECT list_last(generate_series(to_timestamp(a), now(), INTERVAL 1 MONTH)) AS k FROM billed",
-                "SELECT time_bucket(INTERVAL 1 DAY, now(), a::VARCHAR) AS k FROM billed",
-                "SELECT (date_diff('second', to_timestamp(a), now()) / 3600)::DECIMAL(7, 2) > 48 AS k FROM billed",
-                "SELECT x.id AS k FROM (SELECT struct_insert({'id': a}, t := now()) AS x FROM billed)",
-                "SELECT a || year(age(now(), to_timestamp(a))) AS k FROM billed",
-                "SELECT a || (now() - to_days(a))::DATE AS k FROM billed",
-                "SELECT a || (localtime > make_time(a, 0, 0)) AS k FROM billed",
-                "SELECT a || (a::VARCHAR < strftime(now(), '%Y-%m-%d %H:%M:%S')) AS k FROM billed",
-                "SELECT a || left(current_time::VARCHAR, 2) AS k FROM billed",
-                "SELECT a || time_bucket(INTERVAL 5 MINUTE, now()) AS k FROM billed",
-                "SELECT a || left((SELECT now())::VARCHAR, (SELECT 10)) AS k FROM billed",
-                "SELECT a || CASE WHEN now() - to_timestamp(a) > INTERVAL 30 DAY THEN 'second' WHEN a > 1 AND to_timestamp(a) < now() THEN 'first' END AS k FROM billed",
-                "SELECT (CASE WHEN a > 1 THEN now() ELSE to_timestamp(a) END)::DATE AS k FROM billed",
-                "SELECT coalesce(getvariable('day')::TIMESTAMPTZ, to_timestamp(a), now()) AS k FROM billed",
-                "SELECT unnest(generate_series(to_timestamp(a), now(), INTERVAL 1 MONTH)) AS k FROM billed",
-                "SELECT strftime(t, '%Y-%m') AS k FROM unnest([now(), now() - INTERVAL 1 MONTH]) r(t)",
-                "SELECT a || k AS k FROM billed, range(day(now())) r(k)",
-                "SELECT a || '-' AS k, strptime(a::VARCHAR, '%Y' || year(now())), now() FROM billed",
-                "SELECT s[1] AS k FROM (SELECT row(a, now()) AS s FROM billed) LIMIT 1",
-                "SELECT s.id AS k FROM (SELECT unnest([{'id': a, 'at': now()}, {'id': a::BIGINT, 'at': NULL}]) AS s FROM billed)"
+                "strftime(now(), '%Y-%m')",
+                "now()::DATE",
+                "(to_timestamp(a) < now())",
+                "date_trunc(a::VARCHAR, now())",
+                "least(greatest(now() - to_timestamp(a) - INTERVAL 30 DAY, INTERVAL 0 DAY), INTERVAL 60 DAY)"
             })
-    void theClockMayReachAKeyAsAPeriodOrABound(String query) {
-        for (String zone : List.of("UTC", "Asia/Kathmandu")) {
-            assertThat(bind(onQuery(query), zone).indexes()).hasSize(1);
-        }
+    void aPeriodOfTheInstantIsRefusedWithTheWayOn(String period) {
+        assertThatThrownBy(() -> bind(onQuery("SELECT a || " + period + " AS k FROM billed"), "UTC"))
+                .hasMessageContainingAll("the instant of the run", "current_date::TIMESTAMPTZ", "--set");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTC, 1970-01 1970-01-01", "America/New_York, 1969-12 1969-12-31"})
+    void theAdvisedPeriodIsThatOfTheRunsZone(String zone, String key) {
+        assertThat(bind(onQuery("SELECT strftime(current_date::TIMESTAMPTZ, '%Y-%m %Y-%m-%d') AS k"), zone)
+                        .indexes()
+                        .getFirst()
+                        .constantKeys())
+                .containsExactly(List.of(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a || u AS k FROM billed, unnest([uuid()]) r(u)",
+                "FROM range((random() * 9)::INTEGER, 10) r(k)",
+                "SELECT sum(a) FILTER (random() < 0.5) AS k FROM billed",
+                "SELECT sum(a) FILTER (random() < 0.5) OVER () AS k FROM billed",
+                "SELECT sum(a) OVER (ORDER BY a ROWS r PRECEDING) AS k FROM (SELECT a, (random() * 9)::INTEGER AS r FROM billed)",
+                "SELECT a || ((random() * 9)::INTEGER IN (SELECT a FROM billed)) AS k FROM billed"
+            })
+    void aRandomValueIsFollowedThroughEveryOperand(String query) {
+        assertThatThrownBy(() -> bind(onQuery(query), "UTC")).hasMessageContaining("random or uuid");
     }
 
     @Test
     void theClockIsFollowedThroughTheDefaultOfAMacro() {
-        String macro = "CREATE MACRO line(id, as_of := now()) AS id || strftime(as_of, '%s');";
+        String macro = "CREATE MACRO line(id, as_of := %s) AS id || strftime(as_of, '%%Y%%m');";
         String night = onQuery("SELECT line(a) AS k FROM billed");
-        assertThatThrownBy(() -> bind(macro.formatted("%H%M%S") + night, "UTC"))
+        assertThatThrownBy(() -> bind(macro.formatted("now()") + night, "UTC"))
                 .hasMessageContaining("the instant of the run");
-        assertThat(bind(macro.formatted("%Y%m") + night, "UTC").indexes()).hasSize(1);
+        assertThat(bind(macro.formatted("today()") + night, "UTC").indexes()).hasSize(1);
     }
 
     @Test
@@ -398,12 +371,13 @@ class IndexTest {
         assertThat(bind(onQuery(query), "UTC").indexes()).hasSize(1);
     }
 
-    @Test
-    void theRepeatOfACommittedRunIsNotRefusedForItsKey() {
+    @ParameterizedTest
+    @ValueSource(strings = {"a || strftime(now(), '%Y-%m')", "sum(a) FILTER (random() < 0.5)"})
+    void theRepeatOfACommittedRunIsNotRefusedForItsKey(String key) {
         var repeat = new Histories(IndexHistory::empty, Waivers.NONE, false, true);
         Pipeline pipeline = Binder.bind(
                 "night.sql",
-                onQuery("SELECT a || current_time AS k FROM billed"),
+                onQuery("SELECT " + key + " AS k FROM billed"),
                 new BindSettings(Map.of(), Instant.EPOCH, "UTC", repeat),
                 BinderTest::oneColumn);
         assertThat(pipeline.indexes()).hasSize(1);

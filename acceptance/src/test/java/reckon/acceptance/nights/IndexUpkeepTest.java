@@ -432,6 +432,7 @@ class IndexUpkeepTest {
             strings = {
                 "id || current_time",
                 "id || (second(now()) = 17)",
+                "id || date_trunc(id::VARCHAR, now())",
                 "row_number() OVER (ORDER BY hash(id, now()))"
             })
     void aKeyOfTheInstantIsRefusedThoughItSeldomShows(String key) {
@@ -439,14 +440,9 @@ class IndexUpkeepTest {
         assertThat(office.refusal("first", sql)).contains("the instant of the run");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT id || date_trunc(unit, now()) AS id FROM 'in.parquet', 'units.parquet'",
-                "SELECT id || range AS id FROM 'in.parquet', range(60) WHERE range = second(now())"
-            })
-    void aKeyOfTheInstantPassesIfTheInputGivesItsUnitOrTheClockChoosesItsRow(String query) {
-        office.write("units.parquet", "SELECT 'second' AS unit");
+    @Test
+    void aKeyOfTheInstantPassesIfTheClockChoosesItsRow() {
+        String query = "SELECT id || range AS id FROM 'in.parquet', range(60) WHERE range = second(now())";
         String error = office.submit("first", "CREATE TABLE $own_billed AS " + query + ";" + INDEX)
                 .path("error")
                 .asString("");
@@ -580,8 +576,7 @@ class IndexUpkeepTest {
     @ValueSource(
             strings = {
                 "FROM (SELECT to_timestamp(id) AS id, true AS kept FROM 'in.parquet' UNION ALL SELECT now(), false) WHERE kept",
-                "SELECT id || row_number() OVER (PARTITION BY id || now()) AS id FROM 'in.parquet'",
-                "SELECT t AS id FROM (SELECT least(to_timestamp(id), now()) AS t FROM 'in.parquet') JOIN (SELECT now() AS n) ON t < n",
+                "SELECT id FROM 'in.parquet' WHERE to_timestamp(id) < now() LIMIT 100%",
                 "SELECT s.id FROM (SELECT unnest([{'id': id, 'tag': uuid()}]) AS s FROM 'in.parquet')"
             })
     void aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue(String query) {
@@ -589,29 +584,6 @@ class IndexUpkeepTest {
         ExpectedToFail.because(
                 "origins are followed by column, and not by row or field",
                 () -> assertThat(run.path("error").asString("")).doesNotContain("is computed from"));
-    }
-
-    @Test
-    void aKeyOfTheInstantPassesIfTwoLimitsHoldItAtTheAgesThatAreTried() {
-        office.write("dues.parquet", "SELECT now() - INTERVAL 45 DAY AS due");
-        String key = "least(greatest(now() - due - INTERVAL 30 DAY, INTERVAL 0 DAY), INTERVAL 60 DAY)::VARCHAR";
-        var run = office.submit(
-                "first", "CREATE TABLE $own_billed AS SELECT " + key + " AS id FROM 'dues.parquet';" + INDEX);
-        ExpectedToFail.because(
-                "the formula is constant at each age that is tried",
-                () -> assertThat(run.path("error").asString("")).contains("the instant of the run"));
-    }
-
-    @Test
-    void aSoundKeyIsRefusedBesideAMacroWhoseDefaultIsTheClock() {
-        String sql = """
-                CREATE MACRO stamp(as_of := now()) AS as_of;
-                CREATE TABLE $own_billed AS SELECT id || (to_timestamp(id) < now()) AS id, stamp() AS made FROM 'in.parquet';
-                """;
-        var run = office.submit("first", sql + INDEX);
-        ExpectedToFail.because(
-                "the key is taken for the instant",
-                () -> assertThat(run.path("error").asString("")).doesNotContain("the instant of the run"));
     }
 
     @Test

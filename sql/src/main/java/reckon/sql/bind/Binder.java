@@ -1,6 +1,7 @@
 package reckon.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ import reckon.sql.Session;
 import reckon.sql.SideSessions;
 import reckon.sql.dialect.Clock;
 import reckon.sql.index.ClaimedKeys;
-import reckon.sql.index.clock.InstantKeys;
+import reckon.sql.index.KeyOrigins;
 import reckon.sql.script.Definition;
 import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
@@ -164,38 +165,51 @@ public final class Binder {
                     : bindAll(plain, side, _ -> {}, rel -> Rebinding.bind(plain, rel));
         }
 
+        /**
+         * DuckDB computes constants and a table function's arguments as it binds, so the plan does not show where they were
+         * drawn. The statements that the keys rest on are bound again, with a mark in place of each such value.
+         */
         void refuseKeysOfTheInstant(Session plain, SideSessions side) {
-            List<Definition> indexes = Lists.filter(
-                    definitions,
-                    index -> index.kind() == Definition.Kind.INDEX
-                            && neededBy(index.key(), definitions).stream()
-                                    .anyMatch(needed -> Clock.isMentioned(needed.body())));
-            if (indexes.isEmpty() || settings.histories().isRepeat()) {
+            List<Definition> needed = definitions.stream()
+                    .filter(index -> index.kind() == Definition.Kind.INDEX)
+                    .map(index -> neededBy(index.key(), definitions))
+                    .filter(part -> part.stream().anyMatch(each -> Clock.isMentioned(each.body()))
+                            || !Collections.disjoint(Definition.mentionedIn(part), Restrictions.CHOICES))
+                    .flatMap(List::stream)
+                    .toList();
+            if (needed.isEmpty() || settings.histories().isRepeat()) {
                 return;
             }
             plain.withStrictDatabase(settings.timeZone(), session -> {
-                StatementBinder binder = new StatementBinder(
-                        session, plain, settings, sources, definitions, side, rel -> Rebinding.bind(plain, rel));
-                InstantKeys keys = binder.followTheClock(indexes.stream()
-                        .flatMap(index -> neededBy(index.key(), definitions).stream())
-                        .map(Definition::key)
-                        .collect(Collectors.toSet()));
-                for (Definition definition : definitions) {
-                    if (definition.kind() != Definition.Kind.INDEX) {
-                        bind(binder::bind, definition, fileName, reached);
-                    } else if (indexes.contains(definition)) {
-                        bind(keys::refuseIfChanging, definition, fileName, reached);
-                    }
+                StatementBinder binder = new StatementBinder(session, plain, settings, sources, definitions, side, _ -> {}, true);
+                for (Definition definition : Lists.filter(definitions, needed::contains)) {
+                    bind(
+                            definition.kind() == Definition.Kind.INDEX
+                                    ? binder::refuseMarkedKeys
+                                    : statement -> bindMarked(binder, statement),
+                            definition,
+                            fileName,
+                            reached);
                 }
-                return keys;
+                return binder;
             });
+        }
+
+        private static void bindMarked(StatementBinder binder, Definition statement) {
+            try {
+                binder.bind(statement);
+            } catch (Refusal _) {
+                throw new Refusal("an indexed table is computed from a constant that has the instant of the run, random or"
+                        + " uuid, such as a table function's argument or a macro's default, so a second bill could have another key. "
+                        + KeyOrigins.FOR_A_PERIOD);
+            }
         }
 
         private Pipeline bindAll(
                 Session plain, SideSessions side, Consumer<List<SourceSpec>> foresee, Consumer<Rel> rebinding) {
             return plain.withStrictDatabase(settings.timeZone(), session -> {
                 StatementBinder binder =
-                        new StatementBinder(session, plain, settings, sources, definitions, side, rebinding);
+                        new StatementBinder(session, plain, settings, sources, definitions, side, rebinding, false);
                 LookAhead ahead = new LookAhead(session, definitions, settings.variables());
                 foresee.accept(ahead.sources());
                 ahead.parse(side);

@@ -35,7 +35,7 @@ public final class NamedSources {
                                     },
                                     definitions,
                                     side,
-                                    _ -> {});
+                                    _ -> {}, false);
                             List<SourceSpec> specs = new ArrayList<>();
                             for (Definition definition : definitions) {
                                 reached.accept(definition.line());

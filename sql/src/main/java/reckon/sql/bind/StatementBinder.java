@@ -35,7 +35,6 @@ import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.dialect.WindowDraws;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.index.KeyOrigins;
-import reckon.sql.index.clock.InstantKeys;
 import reckon.sql.lower.Constants;
 import reckon.sql.lower.ExprReader;
 import reckon.sql.lower.Relation;
@@ -69,11 +68,6 @@ final class StatementBinder {
     private final StatementSteps accepted;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
 
-    /** How to create each macro that may have a default, which DuckDB computes then, with the clock as it is then. */
-    private final Map<String, String> withDefaults = new LinkedHashMap<>();
-
-    private BiConsumer<Definition, Supplier<JsonNode>> watcher = (_, _) -> {};
-
     StatementBinder(
             Session session,
             Session plain,
@@ -81,7 +75,8 @@ final class StatementBinder {
             Function<SourceSpec, Source> sources,
             List<Definition> definitions,
             SideSessions side,
-            Consumer<Rel> rebinding) {
+            Consumer<Rel> rebinding,
+            boolean marksDraws) {
         this.side = side;
         ColumnFactory columns = new ColumnFactory(0);
         this.session = session;
@@ -89,7 +84,7 @@ final class StatementBinder {
         this.settings = settings;
         this.steps = new Steps(columns);
         // The ledger keeps no more, and a run that is bound again must read the same clock.
-        Clock clock = new Clock(settings.admitted().truncatedTo(ChronoUnit.MILLIS));
+        Clock clock = new Clock(settings.admitted().truncatedTo(ChronoUnit.MILLIS), marksDraws);
         this.context = new Context(columns, new Constants(plain), clock, steps);
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
@@ -102,8 +97,8 @@ final class StatementBinder {
         this.mends = new Mends(session, this::plan, macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
         session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
-        if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
-            context.clock().macros().forEach(session::execute);
+        if (marksDraws || definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
+            context.clock().macros(Restrictions.CHOICES).forEach(session::execute);
         }
     }
 
@@ -153,7 +148,9 @@ final class StatementBinder {
         Rel.Read read = (Rel.Read) table.rel();
         List<Column> keys = keysOf(definition, table);
         KeyOrigins origins = new KeyOrigins(steps.all());
-        origins.refuseDrawn(keys);
+        if (!settings.histories().isRepeat()) {
+            origins.refuseDrawn(keys);
+        }
         UniqueIndex index = new UniqueIndex(
                 definition.key(),
                 statement.columns(),
@@ -178,18 +175,8 @@ final class StatementBinder {
                 key -> read.origins().get(read.columns().indexOf(key)));
     }
 
-    /** It is shown the statements with these names that are bound from now on. */
-    InstantKeys followTheClock(Set<String> wanted) {
-        InstantKeys keys = new InstantKeys(context, session, plain);
-        watcher = (statement, planner) -> {
-            if (wanted.contains(statement.key())) {
-                keys.follow(statement, () -> {
-                    withDefaults.values().forEach(session::execute);
-                    return planner.get();
-                });
-            }
-        };
-        return keys;
+    void refuseMarkedKeys(Definition index) {
+        new KeyOrigins(steps.all()).refuseMarked(keysOf(index, tables.read(IndexStatement.tableOf(index))));
     }
 
     /** What we have written ourselves has none of the forms that are refused or mended. */
@@ -207,10 +194,6 @@ final class StatementBinder {
     private void defineMacro(Definition macro) {
         String text = macro.body().text(sources(macro));
         casts.createMacro(macro, text);
-        withDefaults.remove(macro.key());
-        if (text.contains(":=") || text.contains("=>")) {
-            withDefaults.put(macro.key(), macro.createMacro(text));
-        }
         compared.define(macro, macro.createMacro(text));
     }
 
@@ -267,7 +250,6 @@ final class StatementBinder {
     private void bindAsItIs(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
         Restrictions.checkPlan(plan);
         casts.check(definition.select(definition.body().text(sources)));
-        watcher.accept(definition, () -> plan(definition, definition.body().text(sources)));
         accepted.take(definition, sources, plan);
     }
 

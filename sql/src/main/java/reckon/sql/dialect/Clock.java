@@ -21,8 +21,18 @@ import reckon.sql.script.Token;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 
-/** The functions that read the clock, stopped at the run's admission. */
-public record Clock(Instant admitted) {
+/**
+ * The functions that read the clock, stopped at the run's admission.
+ *
+ * @param isMarked whether the instant, but not the day, is {@link #MARKED}
+ */
+public record Clock(Instant admitted, boolean isMarked) {
+    private static final String MARK = "reckon drawn value";
+
+    /** An instant in an unknown zone. Nothing can compute it, so it stays in a plan wherever it is used. */
+    private static final Expr MARKED = new Expr.Template(
+            List.of("system.main.timezone('" + MARK + "', TIMESTAMP '2000-01-01')"), List.of(), Type.of(Kind.TIMESTAMPTZ));
+
     private static final Map<String, Kind> FUNCTIONS = Map.ofEntries(
             Map.entry("now", Kind.TIMESTAMPTZ),
             Map.entry("current_timestamp", Kind.TIMESTAMPTZ),
@@ -38,9 +48,16 @@ public record Clock(Instant admitted) {
             Map.entry("current_localtime", Kind.TIME),
             Map.entry("current_time", Kind.TIMETZ),
             Map.entry("get_current_time", Kind.TIMETZ));
-    private static final String INSTANT = "\"reckon instant\"()";
     private static final Set<String> KEYWORDS =
             Set.of("current_timestamp", "current_date", "current_time", "localtimestamp", "localtime");
+
+    public Clock(Instant admitted) {
+        this(admitted, false);
+    }
+
+    public static boolean hasMark(String text) {
+        return text.contains(MARK);
+    }
 
     public static boolean isRead(JsonNode call) {
         String function = Nodes.function(call);
@@ -60,19 +77,19 @@ public record Clock(Instant admitted) {
                 && query.tokens().stream().anyMatch(token -> token.is(name));
     }
 
-    /** These hide DuckDB's functions, since it would bind {@code current_date - 1} to a constant from its own clock. */
-    public List<String> macros() {
-        Expr instant = new Expr.Template(List.of(INSTANT), List.of(), Type.of(Kind.TIMESTAMPTZ));
-        List<String> macros = new ArrayList<>(List.of(setTo(sql())));
-        new TreeMap<>(FUNCTIONS)
-                .forEach((name, kind) -> macros.add("CREATE TEMP MACRO " + Sql.identifier(name) + "() AS "
-                        + SqlWriter.expression(as(instant, kind), 0)));
-        return macros;
-    }
-
-    /** The statement that gives all {@link #macros} another instant. */
-    public static String setTo(String instant) {
-        return "CREATE OR REPLACE TEMP MACRO " + INSTANT + " AS " + instant;
+    /** These hide DuckDB's functions, since it would bind {@code current_date - 1} to a constant from its own clock. A marked clock hides the draws too. */
+    public List<String> macros(Set<String> draws) {
+        Map<String, Expr> values = new TreeMap<>();
+        FUNCTIONS.forEach((name, kind) -> values.put(name, as(kind)));
+        if (isMarked) {
+            Expr text = new Expr.Cast(MARKED, Type.VARCHAR, false);
+            draws.forEach(name -> values.put(
+                    name, new Expr.Cast(text, Type.of(name.equals("random") ? Kind.DOUBLE : Kind.UUID), false)));
+        }
+        return values.entrySet().stream()
+                .map(macro -> "CREATE TEMP MACRO " + Sql.identifier(macro.getKey()) + "() AS "
+                        + SqlWriter.expression(macro.getValue(), 0))
+                .toList();
     }
 
     public String sql() {
@@ -86,7 +103,7 @@ public record Clock(Instant admitted) {
 
     public Expr as(Kind kind) {
         return as(
-                new Expr.Cast(new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(Kind.TIMESTAMPTZ), false),
+                isMarked && kind != Kind.DATE ? MARKED : new Expr.Cast(new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(Kind.TIMESTAMPTZ), false),
                 kind);
     }
 

@@ -3,6 +3,10 @@ package reckon.sql.index;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import reckon.plan.AggregateCall;
+import reckon.plan.WindowCall;
+import reckon.sql.dialect.Clock;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -15,7 +19,8 @@ import reckon.plan.SortKey;
 final class Derived {
     private enum From {
         DRAWS,
-        CHANCE
+        CHANCE,
+        MARKS
     }
 
     private final Set<Column> columns = new HashSet<>();
@@ -34,6 +39,11 @@ final class Derived {
     /** From a random value, or from a row's place in a random order. */
     static Set<Column> fromChance(List<Step> steps) {
         return new Derived(steps, From.CHANCE).columns;
+    }
+
+    /** From what a marked {@link Clock} gives, or from a row's place in an order by that. */
+    static Set<Column> fromMarks(List<Step> steps) {
+        return new Derived(steps, From.MARKS).columns;
     }
 
     static boolean readsAChoice(Expr value, Set<Column> known) {
@@ -55,12 +65,15 @@ final class Derived {
             case Rel.Aggregate aggregate ->
                 aggregate
                         .calls()
-                        .forEach(call -> follow(
-                                Lists.join(call.arguments(), asOrder(SortKey.columnsOf(call.orderBy()))),
-                                call.result()));
+                        .forEach(call -> follow(operandsOf(call), call.result()));
             case Rel.Window window -> {
                 List<Expr> order = asOrder(Lists.join(window.keys(), SortKey.columnsOf(window.orderBy())));
-                window.calls().forEach(call -> follow(Lists.join(call.call().arguments(), order), call.result()));
+                for (WindowCall call : window.calls()) {
+                    List<Expr> bounds = Stream.of(call.frame().start(), call.frame().end())
+                            .flatMap(bound -> Stream.ofNullable(bound.offset()))
+                            .toList();
+                    follow(Lists.join(operandsOf(call.call()), Lists.join(order, bounds)), call.result());
+                }
             }
             case Rel.Values values ->
                 values.columns()
@@ -70,21 +83,36 @@ final class Derived {
                                         row -> row.get(values.columns().indexOf(column))),
                                 column));
             case Rel.Opaque opaque -> {
-                if (from == From.DRAWS
-                        && (opaque.makesChoice()
+                if (from != From.CHANCE
+                        && (opaque.makesChoice() || Clock.hasMark(opaque.sql())
                                 || opaque.tables().stream()
                                         .flatMap(table -> table.columns().stream())
                                         .anyMatch(columns::contains))) {
                     columns.addAll(opaque.columns());
                 }
             }
-            case Rel.Scan _, Rel.Filter _, Rel.Join _, Rel.Dedup _, Rel.Limit _ -> {}
+            case Rel.Join join -> {
+                if (join.mark() != null) {
+                    follow(Lists.join(List.of(join.condition()), Lists.map(join.keys(), Rel.JoinKey::equality)), join.mark());
+                }
+            }
+            case Rel.Scan _, Rel.Filter _, Rel.Dedup _, Rel.Limit _ -> {}
             case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.Lookup _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
     }
 
+    private List<Expr> operandsOf(AggregateCall call) {
+        return Lists.join(Lists.join(call.arguments(), List.of(call.filter())), asOrder(SortKey.columnsOf(call.orderBy())));
+    }
+
+    private static boolean isMarked(Expr value) {
+        return (value instanceof Expr.Literal literal && Clock.hasMark(String.valueOf(literal.text())))
+                || (value instanceof Expr.Template template && template.parts().stream().anyMatch(Clock::hasMark))
+                || value.operands().stream().anyMatch(Derived::isMarked);
+    }
+
     private List<Expr> asOrder(List<Column> order) {
-        return from == From.CHANCE ? Lists.map(order, Column::ref) : List.of();
+        return from != From.DRAWS ? Lists.map(order, Column::ref) : List.of();
     }
 
     private void follow(List<Assignment> assignments) {
@@ -92,7 +120,7 @@ final class Derived {
     }
 
     private void follow(List<Expr> values, Column result) {
-        if (values.stream().anyMatch(value -> readsAChoice(value, columns))) {
+        if (values.stream().anyMatch(value -> readsAChoice(value, columns) || (from == From.MARKS && isMarked(value)))) {
             columns.add(result);
         }
     }

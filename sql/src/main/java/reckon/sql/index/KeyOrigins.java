@@ -25,6 +25,9 @@ import reckon.sql.write.SqlWriter;
 
 /** Where the keys of an index come from: drawn values are refused, and keys that need no input are computed at once. */
 public final class KeyOrigins {
+    public static final String FOR_A_PERIOD = "For a day or month, write current_date::TIMESTAMPTZ in place of now(),"
+            + " which keeps the keys' values, or give the period with --set";
+
     /** The ledger keeps constant keys for good, so more than these go into files. */
     private static final int MOST_CONSTANT_KEYS = 32;
 
@@ -56,6 +59,13 @@ public final class KeyOrigins {
     public void refuseDrawn(List<Column> keys) {
         refuse(keys, drawn, "next_number, random or uuid");
         refuse(keys, Derived.fromChance(steps), "a random order");
+    }
+
+    /** For steps that were bound with a marked clock. */
+    public void refuseMarked(List<Column> keys) {
+        for (Column key : Lists.filter(keys, Derived.fromMarks(steps)::contains)) {
+            throw new Refusal(unsteady(key.name(), "the instant of the run") + ". " + FOR_A_PERIOD);
+        }
     }
 
     /** Whether a random value decides which rows the step has. */
@@ -99,7 +109,7 @@ public final class KeyOrigins {
         }
     }
 
-    public static String unsteady(String key, String origin) {
+    private static String unsteady(String key, String origin) {
         return "the column " + key + " is computed from " + origin + ", so a second"
                 + " bill would have another key; index what is billed, such as an id of the input";
     }

@@ -1,2 +1,0 @@
-/** Follows the clock through a pipeline, to refuse keys that change with the instant of the run. */
-package reckon.sql.index.clock;
