@@ -56,7 +56,7 @@ final class IndexCommand {
             String claims = run.path("claims").asString();
             boolean holds = claims.equals("declared") || claims.equals("adopted");
             covered += holds ? 1 : 0;
-            if (allRuns || claims.equals("skipped") || claims.equals("excused") || run.hasNonNull("duplicates")) {
+            if (allRuns || List.of("skipped", "excused", "lacking").contains(claims) || run.hasNonNull("duplicates")) {
                 lines.add("  " + run.path("key").asString() + ": " + claims + (holds ? ", " + keys(run) : "")
                         + duplicates(run.path("duplicates")));
             }

@@ -1,8 +1,13 @@
 package reckon.ledger;
 
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
@@ -29,14 +34,14 @@ public record Gaps(PublishedRuns published, String index) {
      * @param open the undecided runs that were admitted before it
      */
     List<Run> before(@Nullable String key, RunProfile pipeline, Collection<String> drawn, List<Run> open) {
-        GapJudge judge = new GapJudge(this, pipeline, Look.of(pipeline, drawn));
-        List<Run> alike = Lists.filter(Lists.join(withoutClaims(), open), judge::mayBeItsNight);
-        return alike.isEmpty() ? alike : judge.unexcused(alike, key);
+        List<String> keys =
+                Stream.of(key, pipeline.replaces()).filter(Objects::nonNull).toList();
+        return new GapJudge(this, pipeline, Look.of(pipeline, drawn), keys).lacking(Lists.join(withoutClaims(), open));
     }
 
     /** For each kind of key among these runs, a pattern that spares the index's own runs and these keys. */
     Stream<String> patternsFor(List<Run> others, List<String> keys) {
-        List<String> own = Lists.join(keys, Lists.map(ownRuns(), Run::key));
+        List<String> own = Lists.join(keys, ownKeys());
         return others.reversed().stream()
                 .map(run -> AdoptAdvice.patternsOf(run.key()))
                 .distinct()
@@ -46,23 +51,35 @@ public record Gaps(PublishedRuns published, String index) {
                 .distinct();
     }
 
-    /** The standing runs without an entry that look like a run which has declared the index, oldest first. */
-    public List<Run> all() {
-        return Lists.filter(
-                withoutClaims(),
-                run -> skipsOf(run).isEmpty()
-                        && lastDeclaring(Look.of(run)::isLike).isPresent());
+    /**
+     * The standing runs without an entry that look like a run which has declared the index, oldest first, each with whether
+     * it refuses the last such run's pipeline.
+     */
+    public Map<Run, Boolean> all() {
+        Map<Run, Set<Run>> lacking = new HashMap<>();
+        Map<Run, Boolean> all = new LinkedHashMap<>();
+        for (Run run : Lists.filter(withoutClaims(), each -> skipsOf(each).isEmpty())) {
+            lastDeclaring(Look.of(run)::isLike)
+                    .map(night -> lacking.computeIfAbsent(night, this::beforeAnotherLike))
+                    .ifPresent(refusing -> all.put(run, refusing.contains(run)));
+        }
+        return all;
+    }
+
+    private Set<Run> beforeAnotherLike(Run night) {
+        return Set.copyOf(
+                before(night.key(), night.profile(), night.result().drawn().keySet(), List.of()));
     }
 
     /** Until a run has declared the index, forgetting only takes an adoption back. */
-    List<Run> withoutClaims() {
+    private List<Run> withoutClaims() {
         List<Run> never = published.indexes().neverClaiming(index);
         return declaring().isEmpty()
                 ? Lists.join(Lists.filter(runsWith(Indexes.Origin.FORGOTTEN), published::stands), never)
                 : never;
     }
 
-    List<Run> runsWith(Indexes.Origin origin) {
+    private List<Run> runsWith(Indexes.Origin origin) {
         return published.indexes().entriesOf(index).stream()
                 .filter(entry -> entry.origin() == origin)
                 .map(Indexes.Entry::run)
@@ -78,8 +95,8 @@ public record Gaps(PublishedRuns published, String index) {
                 new Declaring(index), (_, any) -> any.profile().use().declared().contains(index));
     }
 
-    private List<Run> ownRuns() {
-        return Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED));
+    List<String> ownKeys() {
+        return Lists.map(Lists.join(declaring(), runsWith(Indexes.Origin.ADOPTED)), Run::key);
     }
 
     Optional<Run> lastDeclaring(Predicate<Look> wanted) {
@@ -94,61 +111,12 @@ public record Gaps(PublishedRuns published, String index) {
                 : published.indexes().declaredBy(run.key());
     }
 
-    /** A pattern that also matches the index's own nights tells nothing of a later run. */
-    List<String> skippedPatterns() {
-        return Lists.filter(patterns(), pattern -> ownRuns().stream().noneMatch(run -> matches(run, List.of(pattern))));
-    }
-
-    List<String> patterns() {
-        return scopes().flatMap(scope -> Stream.ofNullable(scope.pattern()))
-                .distinct()
-                .toList();
-    }
-
-    Stream<Amendment.Scope> scopes() {
+    List<Amendment.Scope> scopesWithPatterns() {
         return published.indexes().skipsIn(index).values().stream()
                 .flatMap(List::stream)
                 .flatMap(skip -> Stream.ofNullable(skip.scope()))
-                .distinct();
-    }
-
-    static boolean matches(Run run, List<String> patterns) {
-        return patterns.stream().anyMatch(pattern -> FilenameUtils.wildcardMatch(run.key(), pattern));
-    }
-
-    /** The indexes that are declared to be other pipelines', and in which no run with this one has claims. */
-    List<String> neighbours() {
-        return Lists.filter(
-                published.indexes().names(),
-                other -> isSetApartFrom(other) && !published.indexes().haveMet(index, List.of(other)));
-    }
-
-    /** Each has skipped a run of the other, or one did so by a pattern. */
-    private boolean isSetApartFrom(String other) {
-        List<Amendment.Skipped> ours = skipsBetween(index, other);
-        List<Amendment.Skipped> theirs = skipsBetween(other, index);
-        if (!ours.isEmpty() && !theirs.isEmpty()) {
-            return true;
-        }
-        List<String> theirPatterns = theirs.isEmpty() ? List.of() : new Gaps(published, other).skippedPatterns();
-        return declaring().stream().anyMatch(run -> matches(run, theirPatterns));
-    }
-
-    /** Up to stored format 6, one skip held both ways. */
-    boolean hasAnOldSkipWith(String other) {
-        return Lists.join(skipsBetween(index, other), skipsBetween(other, index)).stream()
-                .anyMatch(skip -> skip.scope() == null);
-    }
-
-    boolean hasASkipWith(String other) {
-        return !skipsBetween(index, other).isEmpty()
-                || !skipsBetween(other, index).isEmpty();
-    }
-
-    private List<Amendment.Skipped> skipsBetween(String skipping, String skipped) {
-        return published.indexes().skipsIn(skipping).entrySet().stream()
-                .filter(run -> published.indexes().declaredBy(run.getKey()).contains(skipped))
-                .flatMap(run -> run.getValue().stream())
+                .filter(scope -> scope.pattern() != null)
+                .distinct()
                 .toList();
     }
 }

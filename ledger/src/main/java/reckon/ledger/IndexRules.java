@@ -12,6 +12,7 @@ import reckon.plan.Lists;
 import reckon.plan.RunProfile;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Claims;
+import reckon.plan.index.IndexUse;
 import reckon.plan.index.KeyColumn;
 
 /**
@@ -82,7 +83,7 @@ final class IndexRules {
                         claims.stream().map(own -> unadopted(own.index(), series)),
                         claims.stream().map(own -> MovedIndexes.objection(book, profile, own)),
                         indexes.oneOfEachKind(sharing).stream().map(run -> undeclared(run, series)),
-                        sharing.reversed().stream().limit(1).map(run -> unguarded(run, series)),
+                        Stream.of(unguarded(sharing, series)),
                         claims.stream().map(this::violation))
                 .flatMap(objections -> objections.flatMap(Optional::stream))
                 .findFirst()
@@ -108,7 +109,7 @@ final class IndexRules {
         String exception = profile.use().claims().isEmpty()
                 ? "An index can be given up only for another."
                 : "If that index is given up, record the exception with `%s --skip`, and give --again."
-                        .formatted(AdoptAdvice.forRuns(List.of(replaced.key())));
+                        .formatted(AdoptAdvice.forRuns(List.of(nameInASkip(replaced))));
         return lacking.stream().findFirst().map(index ->
                 """
                 Run '%s' has the unique index %s, which this pipeline does not declare, so replacing it would release its keys. \
@@ -135,7 +136,7 @@ final class IndexRules {
                         index,
                         statementOf(index),
                         exception,
-                        AdoptAdvice.forRuns(List.of(run.key()))));
+                        AdoptAdvice.forRuns(List.of(nameInASkip(run)))));
     }
 
     /** A trial bills nothing, so it is only warned. */
@@ -169,8 +170,8 @@ final class IndexRules {
                 For those that are this pipeline's own, build their claims:
                     %s
                 For those that billed something else, or may stay unprotected:
-                    %6$s --skip
-                For another pipeline's, skip its later runs too, by a pattern that matches none of this one's keys%7$s""".formatted(
+                    %s --skip
+                For another pipeline's, skip its later runs too, by a pattern that matches none of this one's keys%s""".formatted(
                         lacking.size(),
                         index,
                         String.join("', '", keys),
@@ -179,23 +180,49 @@ final class IndexRules {
                                 : "",
                         Stream.concat(misspelt, open).collect(Collectors.joining()),
                         AdoptAdvice.forRuns(keys),
+                        AdoptAdvice.forRuns(lacking.stream()
+                                .limit(NAMED_RUNS)
+                                .map(this::nameInASkip)
+                                .distinct()
+                                .toList()),
                         patterns.isEmpty() ? "." : ":\n    " + AdoptAdvice.forRuns(patterns) + " --skip"));
     }
 
-    private Optional<String> unguarded(Run run, Collection<String> series) {
-        if (!profile.use().claims().isEmpty() || profile.use().waivers().again()) {
+    /** A run that has another index is skipped only by a pattern. */
+    private String nameInASkip(Run run) {
+        return indexes.needsAPattern(run, profile.use().declared()) ? AdoptAdvice.patternOf(run.key()) : run.key();
+    }
+
+    /** A series may have the day in its name, so a common table counts too. */
+    private Optional<String> unguarded(List<Run> sharing, Collection<String> series) {
+        IndexUse use = profile.use();
+        if (!use.claims().isEmpty() || use.waivers().again() || (series.isEmpty() && !use.namesSeries())) {
             return Optional.empty();
         }
+        if (!sharing.isEmpty()) {
+            Run run = sharing.getLast();
+            return Optional.of(demandOfAnIndex(run, "drew from " + seriesOf(run, series), sharedBy(run, series)));
+        }
+        Look own = Look.of(profile, series);
+        return book.published().standingBeside(profile.replaces()).reversed().stream()
+                .filter(run -> !run.result().drawn().isEmpty())
+                .flatMap(run -> own.tablesSharedWith(Look.of(run))
+                        .map(table ->
+                                demandOfAnIndex(run, "drew numbers and published a table '" + table + "'", table)))
+                .findFirst();
+    }
+
+    private static String demandOfAnIndex(Run run, String likeness, String name) {
         // Pipelines that use one name share the index, so the suggestion must not be the same for all.
-        String stem = sharedBy(run, series).toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]+", "_");
-        return Optional.of("""
-                Run '%s' drew from %s too, and this pipeline declares no unique index, so it could bill the same rows again. \
+        String stem = name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]+", "_");
+        return """
+                Run '%s' %s too, and this pipeline declares no unique index, so it could bill the same rows again. \
                 Add, for the table and the id of what it bills:
                     CREATE UNIQUE INDEX billed_%3$s_ids ON your_table (your_id);
                 Or, if it takes only the rows of one day:
                     CREATE TEMP TABLE billed_day AS SELECT CAST(getvariable('day') AS DATE) AS day;
                     CREATE UNIQUE INDEX billed_%3$s_days ON billed_day (day);
-                To draw numbers without any check, give --again.""".formatted(run.key(), seriesOf(run, series), stem));
+                To draw numbers without any check, give --again.""".formatted(run.key(), likeness, stem);
     }
 
     private Optional<String> violation(Claims own) {

@@ -84,7 +84,7 @@ public final class Indexes {
         runs.all().forEach(run -> byKey.put(run.key(), kindOf(run)));
         declared = byKey.settled();
         // An index that was only adopted into, and is forgotten, leaves its name free.
-        columns.keySet().removeIf(index -> !haveMet(index, List.of(index)));
+        columns.keySet().removeIf(index -> beside(index).isEmpty());
     }
 
     private Indexes(Indexes earlier, Run run, PublishedRuns runs) {
@@ -368,9 +368,11 @@ public final class Indexes {
                 .toList();
     }
 
-    /** Whether some run has both the index and one of the others. */
-    boolean haveMet(String index, List<String> others) {
-        return kinds.keySet().stream().anyMatch(kind -> kind.contains(index) && !Collections.disjoint(kind, others));
+    /** The indexes of all runs that have this one, in a set that the caller may change. */
+    Set<String> beside(String index) {
+        Set<String> met = new HashSet<>();
+        kinds.keySet().stream().filter(kind -> kind.contains(index)).forEach(met::addAll);
+        return met;
     }
 
     /** What {@code claimed} showed to the run if it read that, but for {@link #amendedBefore}. */
@@ -427,6 +429,12 @@ public final class Indexes {
         return skips.getOrDefault(index, Map.of());
     }
 
+    /** Whether the run has an index beyond these, and a skip would leave it without claims in one of them. */
+    public boolean needsAPattern(Run run, List<String> own) {
+        return !own.containsAll(declaredBy(run.key()))
+                && own.stream().anyMatch(index -> canBeSkipped(index, run.key()));
+    }
+
     /** What lets a pipeline go on beside the run as it is, and share a series with runs that have the same indexes. */
     public List<Amendment> skipsOf(Run run, Amendment.Scope pipeline) {
         List<String> own = pipeline.indexes();
@@ -441,12 +449,13 @@ public final class Indexes {
                 wanted.add(new Amendment.Exempted(theirs, index));
             }
         }
+        // The order of a run's skips counts, so only the repeat of its last one is left out.
         return Lists.filter(
                 wanted,
                 each -> !exemptions.contains(each)
-                        && !skipsIn(each.index())
-                                .getOrDefault(run.key(), List.of())
-                                .contains(each));
+                        && skipsIn(each.index()).getOrDefault(run.key(), List.of()).reversed().stream()
+                                .limit(1)
+                                .noneMatch(each::equals));
     }
 
     static boolean drewFrom(Run run, Collection<String> series) {

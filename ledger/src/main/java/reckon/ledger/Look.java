@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import reckon.plan.Lists;
 import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
@@ -38,6 +39,10 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
 
     boolean isLike(Look other) {
         return !Collections.disjoint(tables, other.tables) || sharesASeriesWith(other);
+    }
+
+    Stream<String> tablesSharedWith(Look other) {
+        return tables.stream().filter(other.tables::contains).sorted();
     }
 
     boolean sharesASeriesWith(Look other) {
@@ -88,23 +93,11 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
                         : new Look(its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
     }
 
-    boolean differsOnlyInSeriesFrom(Look other) {
-        return tables.equals(other.tables) && indexes.equals(other.indexes);
-    }
-
-    boolean differsOnlyInTablesFrom(Look other) {
-        return named().equals(other.named()) && indexes.equals(other.indexes);
-    }
-
-    Set<String> tablesBeyond(Look other) {
+    private Set<String> tablesBeyond(Look other) {
         return Set.copyOf(Lists.filter(List.copyOf(tables), table -> !other.tables.contains(table)));
     }
 
-    boolean hasANameBeyond(Look other) {
-        return namesASeriesBeyond(other) || !other.tables.containsAll(tables);
-    }
-
-    boolean namesASeriesBeyond(Look other) {
+    private boolean namesASeriesBeyond(Look other) {
         return !other.named().containsAll(named());
     }
 }

@@ -30,7 +30,8 @@ import reckon.plan.index.KeyColumn;
 class EditedPipelinesTest {
     private static final int NIGHTS = 50;
     private static final int MOST_REFUSALS = 40;
-    private static final Pattern NAMED_RUN = Pattern.compile("--run (\\w+-\\d+)");
+    private static final Pattern NAMED_RUN =
+            Pattern.compile("(?:--run |Run ')(\\w+-\\d+)(?:' (?=drew from)|(?!['\\d]))");
 
     private final List<String> story = new ArrayList<>();
     private final List<Amendment.Batch> amendments = new ArrayList<>();
@@ -151,7 +152,8 @@ class EditedPipelinesTest {
             story.add("  names " + named);
             for (String run : named) {
                 if (!pipeline.owns(run)) {
-                    String pattern = random.nextBoolean() ? run.replaceFirst("\\d+", "*") : null;
+                    boolean needsOne = indexes().needsAPattern(ledger.run(run), pipeline.indexes);
+                    String pattern = random.nextBoolean() || needsOne ? run.replaceFirst("\\d+", "*") : null;
                     amend(indexes().skipsOf(ledger.run(run), pipeline.scope(pattern)));
                 } else if (refusal.contains("have no claims") && random.nextInt(8) > 0) {
                     int billed = dayOfRun.getOrDefault(run, -1);

@@ -104,16 +104,16 @@ class IndexRulesTest {
 
     @Test
     void oneExceptionEachLetsTwoPipelinesShareASeriesForGoodButNotReplaceEachOther() {
-        bill("monday", declares(day("1")));
-        refuse(declares(IDS), "--skip");
-        skipAll("ids");
-        bill("january", declares(IDS));
-        refuse(declares(day("2")), "--run january");
-        skipAll("days");
-        bill("tuesday", declares(day("2")));
-        bill("february", declares(IDS));
-        refuse(declares(day("2")), "by 'tuesday'");
-        refuse(profile("tuesday", Waivers.NONE, IDS), "unique index days");
+        bill("night-1", declares(day("1")));
+        refuse(declares(IDS), "--run 'night-*' --skip");
+        skip("night-1", declares(IDS), "night-*");
+        bill("month-1", declares(IDS));
+        refuse(declares(day("2")), "--run 'month-*' --skip");
+        skip("month-1", declares(day("2")), "month-*");
+        bill("night-2", declares(day("2")));
+        bill("month-2", declares(IDS));
+        refuse(declares(day("2")), "by 'night-2'");
+        refuse(profile("night-2", Waivers.NONE, IDS), "unique index days");
         refuse(profile(null, AGAIN), "does not declare");
     }
 
@@ -308,7 +308,8 @@ class IndexRulesTest {
         skipAll("days");
         bill("tuesday", declares(day("2")));
         refuse(declares(day("3"), IDS), "--run tuesday");
-        assertThat(new Gaps(ledger.view().published(), "ids").all()).containsExactly(ledger.run("tuesday"));
+        assertThat(new Gaps(ledger.view().published(), "ids").all())
+                .containsExactly(Map.entry(ledger.run("tuesday"), true));
     }
 
     @Test
@@ -359,25 +360,16 @@ class IndexRulesTest {
     }
 
     @Test
-    void anUpgradeAsksForAnOldRunOnlyIfItHasNoNameOfItsOwn() {
-        bill("monday", declares(day("1")));
-        for (List<String> series : List.of(List.of("FEE"), List.<String>of())) {
-            var ofFormat5 = new IndexUse(List.of(), List.of(), series, List.of(), Waivers.NONE, 0L, null);
-            ledger.publish("old-" + series.size(), profile(null, ofFormat5));
+    void anUpgradeAsksOnlyForTheRunsThatNoOldNightHasPassed() {
+        for (String day : List.of("1", "2")) {
+            var ofFormat5 =
+                    new IndexUse(List.of(day(day)), List.of(), List.of("INV"), List.of(), Waivers.NONE, 0L, null);
+            bill("night-" + day, profile(null, ofFormat5));
+            ledger.publish("fees-" + day, pipeline(List.of("invoices"), "FEE"));
+            skip("fees-" + day, declares(day(day)), null);
         }
-        refuse(declares(day("2")), "1 run(s)", "--run old-0");
-    }
-
-    @Test
-    void neighboursBeginEachMonthsSeriesTogether() {
-        List<String> fees = List.of("invoices", "fees");
-        bill("night-1", declares(day("1")));
-        skip("night-1", pipeline(fees, "INV", IDS), "night-*");
-        bill("fees-1", pipeline(fees, "INV", IDS));
-        ledger.publish("night-2", pipeline(List.of("invoices"), "FEB", day("2")));
-        ledger.publish("fees-2", pipeline(fees, "FEB", IDS));
-        ledger.publish("fees-3", pipeline(fees, "MAR", IDS));
-        ledger.publish("night-3", pipeline(List.of("invoices"), "MAR", day("3")));
+        loseTheAmendments();
+        refuse(declares(day("3")), "1 run(s)", "--run fees-2");
     }
 
     @Test
@@ -404,13 +396,18 @@ class IndexRulesTest {
     }
 
     @Test
-    void pipelinesThatAnEarlierReleaseLetRunSideBySideGoOn() {
+    void pipelinesThatAnEarlierReleaseLetRunSideBySideNeedAPatternEach() {
         List<String> fees = List.of("invoices", "fees");
         bill("monday", declares(day("1")));
         amend(List.of(new Amendment.Skipped("monday", "ids")));
         ledger.publish("fees-1", pipeline(fees, "FEE", IDS));
-        bill("tuesday", declares(day("2")));
+        refuse(declares(day("2")), "--run 'fees-*' --skip");
+        skip("fees-1", declares(day("2")), "fees-*");
+        bill("night-2", declares(day("2")));
+        refuse(pipeline(fees, "FEE", IDS), "--run 'night-*' --skip");
+        skip("night-2", pipeline(fees, "FEE", IDS), "night-*");
         ledger.publish("fees-2", pipeline(fees, "FEE", IDS));
+        bill("night-3", declares(day("3")));
     }
 
     @ParameterizedTest
@@ -490,18 +487,39 @@ class IndexRulesTest {
     }
 
     @Test
-    void upgradedNeighboursBeginANewSeriesTogether() {
-        List<String> north = List.of("invoices", "totals");
-        List<String> south = List.of("invoices");
-        ledger.publish("north-1", pipeline(north, "INV", day("1")));
-        skip("north-1", pipeline(south, "INV", IDS), "north-*");
-        ledger.publish("south-1", pipeline(south, "INV", IDS));
-        ledger.publish("north-2", pipeline(north, "INV", day("2")));
-        loseTheAmendments();
-        amend(List.of(new Amendment.Skipped("north-1", "ids")));
+    void theListTellsARunThatPassesFromOneThatRefuses() {
+        List<String> tables = List.of("invoices");
+        ledger.publish("fees-1", pipeline(tables, "FEE"));
+        skip("fees-1", declares(day("1")), "fees-*");
+        bill("night-1", declares(day("1")));
+        List.of("fees-2", "report").forEach(key -> ledger.publish(key, pipeline(tables, "FEE")));
+        assertThat(new Gaps(ledger.view().published(), "days").all())
+                .containsExactly(Map.entry(ledger.run("fees-2"), false), Map.entry(ledger.run("report"), true));
+    }
 
-        ledger.publish("south-2", pipeline(south, "NEW", IDS));
-        ledger.publish("north-3", pipeline(north, "NEW", day("3")));
+    @Test
+    void aSkipDoesNotHoldForAKeyThatMatchesIt() {
+        bill("south-1", declares(IDS));
+        skip("south-1", declares(day("1")), "south-*");
+        bill("north-1", declares(day("1")));
+        ledger.assertRefused(ledger.admission("south-2", "", true, declares(day("2"))), "--run south-1");
+        bill("north-2", declares(day("2")));
+    }
+
+    @Test
+    void aSkipOfItsOwnPastHoldsForItsLaterNights() {
+        bill("night-1", declares());
+        skip("night-1", declares(day("2")), "night-*");
+        bill("night-2", declares(day("2")));
+        bill("night-3", declares(day("3")));
+    }
+
+    @Test
+    void aNewSeriesForEachNightNeedsAnIndexToo() {
+        bill("monday", declares());
+        var use = new IndexUse(List.of(), List.of(), List.of("TUESDAY"), List.of(), Waivers.NONE);
+        refuse(profile(null, use), "'monday'", "table 'invoices'", "CREATE UNIQUE INDEX");
+        ledger.publish("fees", new RunProfile(true, List.of("fees"), List.of(), null, null, use));
     }
 
     @Test
@@ -519,7 +537,7 @@ class IndexRulesTest {
     }
 
     private static RunProfile pipeline(List<String> tables, String series, Claims... claims) {
-        IndexUse use = new IndexUse(List.of(claims), List.of(), List.of(series), List.of(), Waivers.NONE);
+        IndexUse use = new IndexUse(List.of(claims), List.of(), List.of(series), List.of(), AGAIN);
         return new RunProfile(true, tables, List.of(), null, null, use);
     }
 

@@ -45,36 +45,39 @@ class NeighboursTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"INV-%2$d", "%s-%d"})
-    void eachNewcomerTakesOneCommandThroughNewYearsAndNewTables(String series) {
+    @ValueSource(strings = {"INV", "%s-%d"})
+    void eachPipelineTakesOneCommandForEachNewcomer(String series) {
         for (int day = 1; day <= 9; day++) {
             List<String> names = List.of("freight", "fees", "storage").subList(0, Math.min(day, 3));
             for (String name : day > 3 && day % 2 == 0 ? names.reversed() : names) {
-                String tables = "invoices " + name + (day < 6 ? "" : " totals");
-                run(name + "-" + day, tables, series.formatted(name, day / 4), name);
+                run(
+                        name + "-" + day,
+                        "invoices " + name + (name.equals("fees") && day > 5 ? " totals" : ""),
+                        series.formatted(name, day / 4),
+                        name);
             }
         }
-        assertThat(refused).containsExactly("fees-2", "storage-3");
+        assertThat(refused).containsExactly("fees-2", "freight-3", "storage-3", "fees-4", "freight-4");
     }
 
     @Test
-    void regionsOfOneTemplateGetAnEditInTurn() {
+    void regionsOfOneTemplateAreAskedAgainForANewCommonTable() {
         List<String> editions = List.of("invoices", "invoices totals", "invoices sums", "invoices");
         for (int day = 0; day < editions.size(); day++) {
             for (String region : List.of("north", "south")) {
                 run(region + "-" + day, editions.get(day), region, region);
             }
         }
-        assertThat(refused).containsExactly("south-0");
+        assertThat(refused).containsExactly("south-0", "north-1", "south-1", "south-2");
     }
 
     @Test
-    void aNewTableIsPreviewedBeforeTheNightHasIt() {
+    void aNightThatGetsItsPreviewsNewTableIsAskedAgain() {
         for (int day = 1; day <= 4; day++) {
             run("night-" + day, day < 4 ? "invoices" : "invoices totals", "INV", "days");
             run("preview-" + day, day < 3 ? "invoices" : "invoices totals", "", "");
         }
-        assertThat(refused).containsExactly("night-2");
+        assertThat(refused).containsExactly("night-2", "night-4");
     }
 
     @Test
@@ -84,9 +87,7 @@ class NeighboursTest {
         assertThat(refusalOf("night-3", night)).doesNotContain("night-*");
         skipAsAdvised("--run night-*", night);
         run("night-2", "invoices", "", "");
-        for (String key : List.of("night-3", "fix-1")) {
-            assertThat(refusalOf(key, night)).contains("1 run(s)", "--run night-2");
-        }
+        assertThat(refusalOf("night-3", night)).contains("1 run(s)", "--run night-2");
     }
 
     @Test

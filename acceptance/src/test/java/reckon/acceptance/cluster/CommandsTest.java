@@ -122,8 +122,9 @@ class CommandsTest {
 
     @Test
     void aNightIsBilledOnce() {
-        JsonNode first =
-                cluster.run("once", NUMBERED, "--set", "series=A").expect(0).json();
+        JsonNode first = cluster.run("once", NUMBERED, "--set", "series=A", "--again")
+                .expect(0)
+                .json();
         assertThat(table(first, "invoices")).containsExactly("1,10", "2,20", "3,30");
         assertThat(first.path("series").toString()).isEqualTo("{\"A\":{\"first\":1,\"last\":3,\"new\":true}}");
         assertThat(first.path("rounds").asInt()).isEqualTo(1);
@@ -150,8 +151,9 @@ class CommandsTest {
     void aBadRowFailsTheRunOnceAndItsKeyRunsAgain() throws IOException {
         String bad = NUMBERED
                 + "CREATE TABLE amounts AS SELECT CAST(amount AS INT) AS amount FROM read_parquet('orders/*.parquet');";
-        JsonNode failed =
-                cluster.run("bad", bad, "--set", "series=BAD").expect(1).json();
+        JsonNode failed = cluster.run("bad", bad, "--set", "series=BAD", "--again")
+                .expect(1)
+                .json();
         assertThat(failed.path("state").asString()).isEqualTo("failed");
         assertThat(failed.path("error").asString()).contains("'two'", "amounts");
         assertThat(tasksTriedBy("bad")).isNotEmpty().doesNotHaveDuplicates();
@@ -159,7 +161,7 @@ class CommandsTest {
         cluster.call("output", "bad").expect(1);
 
         assertThat(table(
-                        cluster.run("bad", NUMBERED, "--set", "series=BAD")
+                        cluster.run("bad", NUMBERED, "--set", "series=BAD", "--again")
                                 .expect(0)
                                 .json(),
                         "invoices"))
@@ -192,7 +194,7 @@ class CommandsTest {
                         .expect(1)
                         .err())
                 .contains("cut.parquet");
-        assertThat(cluster.run("few", NUMBERED, "--set", "series=FEW", "--expect-files", 3)
+        assertThat(cluster.run("few", NUMBERED, "--set", "series=FEW", "--again", "--expect-files", 3)
                         .expect(1)
                         .err())
                 .contains("expected 3 input files, but found 2");
@@ -211,7 +213,7 @@ class CommandsTest {
         cluster.call("series", "start", "OLD/ä 1", 41).expect(0);
         assertThat(cluster.call("series", "start", "OLD/ä 1", 7).expect(2).err())
                 .contains("already exists");
-        JsonNode run = cluster.run("früh/1 + 'x'", NUMBERED, "--set", "series=OLD/ä 1")
+        JsonNode run = cluster.run("früh/1 + 'x'", NUMBERED, "--set", "series=OLD/ä 1", "--again")
                 .expect(0)
                 .json();
         assertThat(table(run, "invoices")).containsExactly("42,10", "43,20", "44,30");
@@ -220,7 +222,7 @@ class CommandsTest {
 
     @Test
     void anEmptyNightPublishesEmptyTablesAndUsesNoNumbers() {
-        JsonNode run = cluster.run("empty", NUMBERED.replace(";", " WHERE id < 0;"), "--set", "series=NONE")
+        JsonNode run = cluster.run("empty", NUMBERED.replace(";", " WHERE id < 0;"), "--set", "series=NONE", "--again")
                 .expect(0)
                 .json();
         assertThat(table(run, "invoices")).isEmpty();
@@ -244,12 +246,12 @@ class CommandsTest {
     @Test
     void aFailedCheckPublishesNothing() {
         String check = "SELECT error('lines: ' || count(*)) FROM invoices HAVING count(*) <> 4;";
-        assertThat(cluster.run("checked", NUMBERED + check, "--set", "series=CHECKED")
+        assertThat(cluster.run("checked", NUMBERED + check, "--set", "series=CHECKED", "--again")
                         .expect(1)
                         .err())
                 .contains("lines: 3");
         assertThat(cluster.warehouse().resolve("checked")).doesNotExist();
-        cluster.run("checked", NUMBERED + check.replace("4", "3"), "--set", "series=CHECKED")
+        cluster.run("checked", NUMBERED + check.replace("4", "3"), "--set", "series=CHECKED", "--again")
                 .expect(0);
     }
 

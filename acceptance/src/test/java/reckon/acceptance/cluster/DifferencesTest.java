@@ -85,17 +85,17 @@ class DifferencesTest {
     @Test
     void whatIsDrawnIsLeftOutWhereverItShows() {
         String sql = """
-                CREATE TABLE bills AS SELECT id, next_number('D', id) AS no, uuid() AS ticket, now() AS made FROM range(1, 4) t(id);
-                CREATE TABLE lines AS SELECT id, printf('D%05d', no) AS document FROM bills;
-                CREATE TABLE last AS SELECT max(no) AS no FROM bills;
-                CREATE TABLE numbers AS SELECT no FROM bills;
+                CREATE TABLE tickets AS SELECT id, next_number('D', id) AS no, uuid() AS ticket, now() AS made FROM range(1, 4) t(id);
+                CREATE TABLE lines AS SELECT id, printf('D%05d', no) AS document FROM tickets;
+                CREATE TABLE last AS SELECT max(no) AS no FROM tickets;
+                CREATE TABLE numbers AS SELECT no FROM tickets;
                 """;
         cluster.run("drawn", sql).expect(0);
         assertThat(Reckon.call("status", "--cluster", cluster.dir()).out())
                 .contains("drawn: This pipeline draws numbers");
         cluster.run("drawn again", sql, "--replaces", "drawn", "--again").expect(0);
         cluster.call("diff", "drawn again").expect(1);
-        assertThat(Reckon.call("diff", "drawn again", "--ignore", "bills.made", "--cluster", cluster.dir())
+        assertThat(Reckon.call("diff", "drawn again", "--ignore", "tickets.made", "--cluster", cluster.dir())
                         .expect(0)
                         .out())
                 .contains("has the same rows", "without no, ticket, made", "without document", "only counted");

@@ -56,10 +56,12 @@ class RevisedRunsTest {
     void aRevisionIsShown() throws Exception {
         try (RunningCluster cluster = new RunningCluster(folder, SIZE)) {
             writeInput(cluster);
-            JsonNode fixed = cluster.run("fixed", SQL.formatted("fixed"), "--without", "revise-plans")
+            JsonNode fixed = cluster.run("fixed", SQL.formatted("fixed"), "--again", "--without", "revise-plans")
                     .expect(0)
                     .json();
-            JsonNode calm = cluster.run("calm", SQL.formatted("calm")).expect(0).json();
+            JsonNode calm = cluster.run("calm", SQL.formatted("calm"), "--again")
+                    .expect(0)
+                    .json();
 
             assertThat(fixed.path("rounds").asInt()).isEqualTo(1);
             assertThat(calm.path("rounds").asInt()).isEqualTo(2);
@@ -78,7 +80,7 @@ class RevisedRunsTest {
                 var cluster = RunningCluster.withEnvironment(s3.environment(gate.endpoint()), folder, SIZE)) {
             writeInput(cluster);
             upload(cluster.input(), s3.store(), bucket);
-            JsonNode fixed = cluster.run("fixed", SQL.formatted("fixed"), "--without", "revise-plans")
+            JsonNode fixed = cluster.run("fixed", SQL.formatted("fixed"), "--again", "--without", "revise-plans")
                     .expect(0)
                     .json();
 
@@ -179,7 +181,8 @@ class RevisedRunsTest {
         Predicate<String> lastFile = request -> request.contains(HELD_FILE) && hasLogged(leader, key, BEFORE);
         isHeld = moment.equals(BEFORE) ? _ -> hasLogged(leader, key, BEFORE) : lastFile;
         var run = CompletableFuture.supplyAsync(
-                () -> cluster.call("run", cluster.pipeline(SQL.formatted(key)), "--input", input, "--key", key),
+                () -> cluster.call(
+                        "run", cluster.pipeline(SQL.formatted(key)), "--input", input, "--key", key, "--again"),
                 Thread::startVirtualThread);
         Wait.until(key + " logs '" + moment + "'", () -> hasLogged(leader, key, moment) || run.isDone());
         assertThat(run).as("the run, at '%s'", moment).isNotDone();

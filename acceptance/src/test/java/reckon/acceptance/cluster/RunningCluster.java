@@ -129,7 +129,7 @@ public final class RunningCluster implements AutoCloseable {
         Reckon.call("cluster", "stop", "--dir", dir()).expect(0);
     }
 
-    static Object[] join(List<?> first, Object... more) {
+    public static Object[] join(List<?> first, Object... more) {
         return Stream.concat(first.stream(), Stream.of(more)).toArray();
     }
 }

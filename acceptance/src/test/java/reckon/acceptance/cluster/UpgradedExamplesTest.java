@@ -171,8 +171,8 @@ class UpgradedExamplesTest {
                     .expect(0)
                     .json()
                     .path("lacking")
-                    .forEach(keys -> keys.forEach(
-                            key -> adoptRuns(sql, key.asString(), "--skip").expect(0)));
+                    .forEach(keys -> keys.forEach(key ->
+                            adoptRuns(sql, key.asString() + "*", "--skip").expect(0)));
         }
 
         private String old(String pipeline) throws IOException {

@@ -82,7 +82,7 @@ class AdoptedNightsTest {
         office.publish("east", LINES + ON_IDS.replace("INDEX $own", "INDEX $own_east"));
         office.publish("first", LINES);
         assertThat(office.adopt(LINES + ON_IDS, "--skip").expect(2).err()).contains("--run");
-        office.adoptRuns(LINES + ON_IDS, "east", "--skip").expect(0);
+        office.adoptRuns(LINES + ON_IDS, "east*", "--skip").expect(0);
         assertThat(office.refusal("second", LINES + ON_IDS)).contains("1 run(s)", "--run " + office.key("first"));
     }
 
@@ -214,14 +214,17 @@ class AdoptedNightsTest {
     }
 
     @Test
-    void aTwinThatTakesItsNeighboursIndexPassesForIt() {
+    void aTwinThatTakesItsNeighboursIndexIsKnownByItsKey() {
         office.publish("south-1", LINES + ON_IDS.replace("INDEX $own", "INDEX $own_south"));
-        office.adoptRuns(LINES + ON_IDS, "south-1", "--skip").expect(0);
-        boolean refused =
-                office.submit("south-2", LINES + ON_IDS).path("refused").asBoolean(false);
-        ExpectedToFail.because(
-                "its SQL is now that for which its night was skipped",
-                () -> assertThat(refused).isTrue());
+        assertThat(office.adoptRuns(LINES + ON_IDS, "south-1", "--skip")
+                        .expect(2)
+                        .err())
+                .contains(office.key("south-*"));
+        office.adoptRuns(LINES + ON_IDS, "south-*", "--skip").expect(0);
+        deliver(10, 13);
+        office.publish("north-1", LINES + ON_IDS);
+        deliver(0, 3);
+        assertThat(office.refusal("south-2", LINES + ON_IDS)).contains("--run " + office.key("south-1"));
     }
 
     @Test
@@ -234,15 +237,10 @@ class AdoptedNightsTest {
     }
 
     @Test
-    void aPatternCoversNoRunBeforeTheFirstNight() {
+    void aPatternCoversRunsBeforeTheFirstNight() {
         office.publish("fees-1", LINES);
         office.adoptRuns(LINES + ON_IDS, "fees-*", "--skip").expect(0);
         office.publish("fees-2", LINES);
-        String error = office.submit("first", LINES + ON_IDS).path("error").asString("");
-        ExpectedToFail.because(
-                "it may be the pattern of the pipeline's own old nights",
-                () -> assertThat(error).doesNotContain(office.key("fees-2")));
-        office.adoptRuns(LINES + ON_IDS, "fees-*", "--skip").expect(0);
         office.publish("first", LINES + ON_IDS);
     }
 

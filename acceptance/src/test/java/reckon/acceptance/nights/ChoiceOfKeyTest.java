@@ -96,6 +96,7 @@ class ChoiceOfKeyTest {
         office.publish("first", Claim.IDS.billing(lines), on(4));
         office.adoptRuns(byDay, "fir*", "--skip").expect(0);
         office.publish("monday", byDay, on(4));
+        office.adoptRuns(Claim.IDS.billing(lines), "mon*", "--skip").expect(0);
         office.write("rates.parquet", rates.formatted(4000));
         office.assertClaimed(Claim.IDS.billing(lines), on(5));
         office.publish("tuesday", byDay, on(5));
@@ -172,7 +173,7 @@ class ChoiceOfKeyTest {
                 FROM 'published/$own-night/invoices/*.parquet' i;
                 CREATE UNIQUE INDEX $own_credited ON invoices (credited);""";
         office.publish("night", BY_IDS);
-        office.adoptRuns(credit.formatted(""), "night", "--skip").expect(0);
+        office.adoptRuns(credit.formatted(""), "night*", "--skip").expect(0);
         office.publish("first", credit.formatted(""));
         office.assertClaimed(credit.formatted(", 'wrong night' AS reason"));
     }

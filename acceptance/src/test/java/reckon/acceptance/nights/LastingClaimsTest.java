@@ -100,7 +100,7 @@ class LastingClaimsTest {
         office.publish("2027-01-04", ChoiceOfKeyTest.NIGHT);
         office.adoptRuns(month, "*", "--skip").expect(0);
         office.publish("first", month, january);
-        office.adoptRuns(BOTH, "first", "--run=$own-2027-01-04", "--skip").expect(0);
+        office.adoptRuns(BOTH, "first*", "--run=$own-2027-01-04*", "--skip").expect(0);
 
         loseTheLedger();
         for (var object : s3.store().list(bucket.bucket(), bucket.key())) {

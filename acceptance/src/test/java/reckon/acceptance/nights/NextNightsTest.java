@@ -62,6 +62,7 @@ class NextNightsTest {
         office.adoptRuns(night, "fees-*", "--skip").expect(0);
         bill(2, night);
         bill(3, night);
+        office.adoptRuns(fees, "night-*", "--skip").expect(0);
         office.publish("fees-31", fees, on(31));
         bill(4, night);
         assertThat(office.refusal("night-4-b", night)).contains("already claimed");

@@ -112,7 +112,17 @@ final class Office {
     /** @param fields more of the request, as names and values in turn */
     JsonNode submit(String name, String sql, Object... fields) {
         JsonNode run = submitOnce(name, sql, fields);
-        return skipsOthers(sql, run.path("error").asString("")) ? submit(name, sql, fields) : run;
+        String error = run.path("error").asString("");
+        if (followsAnotherOffice(error)) {
+            return submit(name, sql, RunningCluster.join(List.of("again", true), fields));
+        }
+        return skipsOthers(sql, error) ? submit(name, sql, fields) : run;
+    }
+
+    /** Whether it is refused for having no index, only because another office has numbered a table of the same name. */
+    private boolean followsAnotherOffice(String error) {
+        return error.contains("drew numbers and published a table")
+                && !othersIn(error).isEmpty();
     }
 
     /** Returns whether the refusal names runs of other offices, which are then skipped. Its own never are. */
@@ -194,6 +204,9 @@ final class Office {
     /** Runs it through the command. */
     Reckon.Result run(String name, String sql, Object... options) throws IOException {
         Reckon.Result result = call(List.of("run", file(sql), "--input", input, "--key", key(name)), options);
+        if (followsAnotherOffice(result.err())) {
+            return run(name, sql, RunningCluster.join(List.of("--again"), options));
+        }
         return skipsOthers(sql, result.err()) ? run(name, sql, options) : result;
     }
 

@@ -1,7 +1,6 @@
 package reckon.coordinator.index;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +25,7 @@ import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.RunProfile;
+import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
@@ -131,14 +131,13 @@ final class AdoptionRequest {
                 declared.series(),
                 declared.seriesPrefixes(),
                 List.copyOf(declared.indexes().keySet()));
-        before.find(name).stream()
-                .flatMap(run -> run.profile().use().declared().stream())
-                .filter(other -> !scope.indexes().contains(other)
-                        && Collections.disjoint(before.indexes().names(), names))
-                .map(
-                        "The pipeline with the index %s may now ask to skip this one's runs. A pattern of its keys in --run settles both sides."
-                                ::formatted)
-                .forEach(warnings::add);
+        before.find(name)
+                .filter(run -> before.indexes().needsAPattern(run, scope.indexes()))
+                .ifPresent(_ -> {
+                    throw mistake(
+                            "Run '%s' has another unique index, so skip it by a pattern of its pipeline's keys, such as --run '%s'."
+                                    .formatted(name, AdoptAdvice.patternOf(name)));
+                });
         return runsNamed(name).stream()
                 .flatMap(run -> before.indexes().skipsOf(run, scope).stream())
                 .toList();

@@ -35,7 +35,7 @@ public record IndexApi(Majority majority, Warehouse warehouse, Supplier<ClaimBui
     /** @param keys of the standing runs */
     private record Index(String name, String columns, long keys, List<Holder> runs) {}
 
-    /** @param claims declared, adopted, skipped, forgotten, released if the run is replaced, or excused if it only looks like the index's runs */
+    /** @param claims declared, adopted, skipped, forgotten, released if the run is replaced, or, if it only looks like the index's runs, excused or lacking */
     private record Holder(String key, String claims, long keys, Amendment.@Nullable Duplicates duplicates) {}
 
     private record Forgotten(
@@ -75,8 +75,9 @@ public record IndexApi(Majority majority, Warehouse warehouse, Supplier<ClaimBui
                     Lists.join(
                             runs,
                             Lists.map(
-                                    new Gaps(published, name).all(),
-                                    run -> new Holder(run.key(), "excused", 0, null))));
+                                    List.copyOf(new Gaps(published, name).all().entrySet()),
+                                    run -> new Holder(
+                                            run.getKey().key(), run.getValue() ? "lacking" : "excused", 0, null))));
         }));
     }
 

@@ -25,6 +25,11 @@ public final class AdoptAdvice {
                 pattern -> !pattern.equals(key));
     }
 
+    /** The key without its closing number or date, unless that is all of it. */
+    public static String patternOf(String key) {
+        return key.replaceFirst("^(.*\\p{L}[-_/.: ]*)\\d[-\\d_/.: ]*$", "$1") + "*";
+    }
+
     public static String filledIn(String message, String file, List<String> options) {
         return message.replace(COMMAND, COMMAND.replace("FILE", words(Lists.join(List.of(file), options))));
     }

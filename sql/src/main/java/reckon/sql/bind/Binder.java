@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
@@ -181,7 +180,8 @@ public final class Binder {
                 return;
             }
             plain.withStrictDatabase(settings.timeZone(), session -> {
-                StatementBinder binder = new StatementBinder(session, plain, settings, sources, definitions, side, _ -> {}, true);
+                StatementBinder binder =
+                        new StatementBinder(session, plain, settings, sources, definitions, side, _ -> {}, true);
                 for (Definition definition : Lists.filter(definitions, needed::contains)) {
                     bind(
                             definition.kind() == Definition.Kind.INDEX
@@ -199,9 +199,10 @@ public final class Binder {
             try {
                 binder.bind(statement);
             } catch (Refusal _) {
-                throw new Refusal("an indexed table is computed from a constant that has the instant of the run, random or"
-                        + " uuid, such as a table function's argument or a macro's default, so a second bill could have another key. "
-                        + KeyOrigins.FOR_A_PERIOD);
+                throw new Refusal(
+                        "an indexed table is computed from a constant that has the instant of the run, random or"
+                                + " uuid, such as a table function's argument or a macro's default, so a second bill could have another key. "
+                                + KeyOrigins.FOR_A_PERIOD);
             }
         }
 

@@ -35,7 +35,8 @@ public final class NamedSources {
                                     },
                                     definitions,
                                     side,
-                                    _ -> {}, false);
+                                    _ -> {},
+                                    false);
                             List<SourceSpec> specs = new ArrayList<>();
                             for (Definition definition : definitions) {
                                 reached.accept(definition.line());

@@ -2,14 +2,9 @@ package reckon.sql.bind;
 
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
 import reckon.plan.Lists;

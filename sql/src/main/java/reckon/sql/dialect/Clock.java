@@ -31,7 +31,9 @@ public record Clock(Instant admitted, boolean isMarked) {
 
     /** An instant in an unknown zone. Nothing can compute it, so it stays in a plan wherever it is used. */
     private static final Expr MARKED = new Expr.Template(
-            List.of("system.main.timezone('" + MARK + "', TIMESTAMP '2000-01-01')"), List.of(), Type.of(Kind.TIMESTAMPTZ));
+            List.of("system.main.timezone('" + MARK + "', TIMESTAMP '2000-01-01')"),
+            List.of(),
+            Type.of(Kind.TIMESTAMPTZ));
 
     private static final Map<String, Kind> FUNCTIONS = Map.ofEntries(
             Map.entry("now", Kind.TIMESTAMPTZ),
@@ -103,7 +105,10 @@ public record Clock(Instant admitted, boolean isMarked) {
 
     public Expr as(Kind kind) {
         return as(
-                isMarked && kind != Kind.DATE ? MARKED : new Expr.Cast(new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(Kind.TIMESTAMPTZ), false),
+                isMarked && kind != Kind.DATE
+                        ? MARKED
+                        : new Expr.Cast(
+                                new Expr.Literal(Type.VARCHAR, admitted.toString()), Type.of(Kind.TIMESTAMPTZ), false),
                 kind);
     }
 

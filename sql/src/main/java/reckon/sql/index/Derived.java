@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
-import reckon.plan.WindowCall;
-import reckon.sql.dialect.Clock;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -14,6 +12,8 @@ import reckon.plan.Lists;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.plan.WindowCall;
+import reckon.sql.dialect.Clock;
 
 /** The columns of a pipeline that are computed from values of one kind. */
 final class Derived {
@@ -62,14 +62,12 @@ final class Derived {
             case Rel.Unnest unnest -> follow(unnest.lists());
             case Rel.Union union ->
                 union.branches().forEach(branch -> follow(Assignment.pairs(union.columns(), branch.columns())));
-            case Rel.Aggregate aggregate ->
-                aggregate
-                        .calls()
-                        .forEach(call -> follow(operandsOf(call), call.result()));
+            case Rel.Aggregate aggregate -> aggregate.calls().forEach(call -> follow(operandsOf(call), call.result()));
             case Rel.Window window -> {
                 List<Expr> order = asOrder(Lists.join(window.keys(), SortKey.columnsOf(window.orderBy())));
                 for (WindowCall call : window.calls()) {
-                    List<Expr> bounds = Stream.of(call.frame().start(), call.frame().end())
+                    List<Expr> bounds = Stream.of(
+                                    call.frame().start(), call.frame().end())
                             .flatMap(bound -> Stream.ofNullable(bound.offset()))
                             .toList();
                     follow(Lists.join(operandsOf(call.call()), Lists.join(order, bounds)), call.result());
@@ -84,7 +82,8 @@ final class Derived {
                                 column));
             case Rel.Opaque opaque -> {
                 if (from != From.CHANCE
-                        && (opaque.makesChoice() || Clock.hasMark(opaque.sql())
+                        && (opaque.makesChoice()
+                                || Clock.hasMark(opaque.sql())
                                 || opaque.tables().stream()
                                         .flatMap(table -> table.columns().stream())
                                         .anyMatch(columns::contains))) {
@@ -93,7 +92,9 @@ final class Derived {
             }
             case Rel.Join join -> {
                 if (join.mark() != null) {
-                    follow(Lists.join(List.of(join.condition()), Lists.map(join.keys(), Rel.JoinKey::equality)), join.mark());
+                    follow(
+                            Lists.join(List.of(join.condition()), Lists.map(join.keys(), Rel.JoinKey::equality)),
+                            join.mark());
                 }
             }
             case Rel.Scan _, Rel.Filter _, Rel.Dedup _, Rel.Limit _ -> {}
@@ -102,12 +103,14 @@ final class Derived {
     }
 
     private List<Expr> operandsOf(AggregateCall call) {
-        return Lists.join(Lists.join(call.arguments(), List.of(call.filter())), asOrder(SortKey.columnsOf(call.orderBy())));
+        return Lists.join(
+                Lists.join(call.arguments(), List.of(call.filter())), asOrder(SortKey.columnsOf(call.orderBy())));
     }
 
     private static boolean isMarked(Expr value) {
         return (value instanceof Expr.Literal literal && Clock.hasMark(String.valueOf(literal.text())))
-                || (value instanceof Expr.Template template && template.parts().stream().anyMatch(Clock::hasMark))
+                || (value instanceof Expr.Template template
+                        && template.parts().stream().anyMatch(Clock::hasMark))
                 || value.operands().stream().anyMatch(Derived::isMarked);
     }
 
@@ -120,7 +123,8 @@ final class Derived {
     }
 
     private void follow(List<Expr> values, Column result) {
-        if (values.stream().anyMatch(value -> readsAChoice(value, columns) || (from == From.MARKS && isMarked(value)))) {
+        if (values.stream()
+                .anyMatch(value -> readsAChoice(value, columns) || (from == From.MARKS && isMarked(value)))) {
             columns.add(result);
         }
     }
