@@ -14,7 +14,7 @@ while the warehouse is away. Coordinators that restarted during an outage of 36 
 A `Host` gives clocks, the ledger and the network, and a `HostedRun` does what needs the decoded plan. `SchedulerHost` and `SimulatedLeadership` implement both and decide nothing.
 
 Before the scheduler ends a run that only workers have, it now asks whether the ledger has it running. The simulator checks every order to drop a run against the ledger, in every test and seed.
-Without the fix, `DirectorTest` breaks that promise for outages of 36 s and 600 s, and not for 10 s.
+Without the fix, `DirectorTest` breaks that promise for outages of 36 s and 600 s, and not for 10 s. With it, seeds 0 to 2,999 kept every promise under 60,424 faults.
 
 ## Options that lost
 
@@ -25,3 +25,8 @@ Without the fix, `DirectorTest` breaks that promise for outages of 36 s and 600 
 ## What the simulator still does not see
 
 The search for a better plan is scripted, and the plan of the checks alone has the run's own stages. Its followers take no first look, so only a coordinator that has led before starts runs during its own. The random nights have no deadlines or checks; only `DirectorTest` does.
+
+## What it costs
+
+The main sources grew by about 540 lines, mostly for two interfaces that are each implemented twice. `SchedulerHost` has 343 lines.
+The simulator now follows the ledger at every tick, as the leader does. What that costs `forecast` was not timed.

@@ -30,6 +30,7 @@ The parts are `Preflight` (the warehouse and `--last-seen`), `RequestPlanner` (p
 
 A submission that loses a race for its key is planned twice, since its first plan was not made for the winner's time. Before, that plan was compared as it was, and it was planned again only if that failed.
 No other path plans or logs more. This was read from the code, and not timed.
+The main sources grew by about 390 lines, much of it imports and constructors. `Admission` has 124.
 
 ## Options that lost
 
