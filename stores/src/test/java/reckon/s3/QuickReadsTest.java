@@ -15,14 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import reckon.plan.ReckonException;
 import reckon.s3.MockStore.Answer;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.http.ExecutableHttpRequest;
-import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -71,15 +70,27 @@ class QuickReadsTest {
         for (String key : List.of("plain", "a b/c+d%.parquet", "day=1/Kühl~*(1)&?#")) {
             writer.put(bucket.resolve(key), "0123456".getBytes(UTF_8));
         }
-        Counting http = new Counting(UrlConnectionHttpClient.create(), new AtomicInteger());
         S3Settings settings = server.settings(S3Settings.DEFAULT_TIMEOUT, server.endpoint());
-        S3Store store = new S3Store(new Gateways(settings, http), settings.timeout());
+        SdkHttpClient http = UrlConnectionHttpClient.create();
+        Gateways gateways = new Gateways(settings, http);
+        // Not through a store, which repeats a slow read and may give the repeat to the SDK.
+        QuickReads quick = new QuickReads(http, new S3Credentials(settings), settings.region());
+        AtomicInteger bySdk = new AtomicInteger();
+        BiFunction<S3Address, String, String> unraced = (object, version) -> gateways.call(
+                "read",
+                client -> text(quick.read(new QuickReads.Read(object, version, "bytes=2-4", 3), client, _ -> {
+                    bySdk.incrementAndGet();
+                    return writer.read(object, version, 2, 3);
+                })));
+        assertThat(unraced.apply(bucket.resolve("plain"), "")).isEqualTo("234");
+        assertThat(writer.list(bucket.bucket(), ""))
+                .hasSize(3)
+                .allSatisfy(object -> assertThat(unraced.apply(object.address(), object.version()))
+                        .isEqualTo("234"));
+        assertThat(bySdk).hasValue(1);
+
+        S3Store store = new S3Store(gateways, settings.timeout());
         assertThat(read(store, bucket.resolve("plain"), "")).isEqualTo("234");
-        int bySdk = http.bySdk().get();
-        for (S3Store.Listed object : writer.list(bucket.bucket(), "")) {
-            assertThat(read(store, object.address(), object.version())).isEqualTo("234");
-        }
-        assertThat(http.bySdk()).hasPositiveValue().hasValue(bySdk);
         assertThatThrownBy(() -> read(store, bucket.resolve("plain"), "\"other\""))
                 .isInstanceOfSatisfying(
                         ReckonException.class,
@@ -124,23 +135,14 @@ class QuickReadsTest {
     }
 
     private static String read(S3Store store, S3Address object, String version) {
+        return text(store.read(object, version, 2, 3));
+    }
+
+    private static String text(Download download) {
         byte[] bytes = new byte[3];
-        try (Download download = store.read(object, version, 2, bytes.length)) {
+        try (download) {
             download.copy(0, bytes.length, ByteBuffer.wrap(bytes));
         }
         return new String(bytes, UTF_8);
-    }
-
-    private record Counting(SdkHttpClient http, AtomicInteger bySdk) implements SdkHttpClient {
-        @Override
-        public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-            request.httpRequest().firstMatchingHeader("amz-sdk-request").ifPresent(_ -> bySdk.incrementAndGet());
-            return http.prepareRequest(request);
-        }
-
-        @Override
-        public void close() {
-            http.close();
-        }
     }
 }
