@@ -1,7 +1,7 @@
 # A night was billed short, though its folder showed that
 
 - **How it showed:** 10.00 was published instead of 135.50 beside Spark's `_temporary` without `_SUCCESS` and beside a skipped `_north.csv`. A cut file was billed against its own `b.csv.sha256`.
-- **Cause:** hidden names and checksums were passed over without a look. An [earlier entry](../bug-folder-key-contradicts-column.md) argued that leftovers and deliveries look alike. They do not: a finished job has `_SUCCESS`, and no usual tool gives a marker the ending of data.
+- **Cause:** hidden names and checksums were passed over without a look. An [earlier entry](folder-key-contradicts-column.md) argued that leftovers and deliveries look alike. They do not: a finished job has `_SUCCESS`, and no usual tool gives a marker the ending of data.
 - **Fix:** the listing already sees every name, so `Leftovers` and `ChecksumFiles` judge what it saw. A delivery without such files costs a bucket no request.
 
 | Choice | Why | What lost |

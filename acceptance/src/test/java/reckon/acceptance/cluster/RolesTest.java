@@ -49,6 +49,7 @@ class RolesTest {
                     "GET /v1/runs/X/differences",
                     "GET /v1/runs/X/output",
                     "GET /v1/runs/X/record",
+                    "GET /v1/series",
                     "GET /v1/indexes",
                     "GET /v1/namespaces",
                     "GET /iceberg/v1/config",

@@ -14,7 +14,7 @@ import reckon.example.NightWriter;
 import reckon.plan.Installation;
 import reckon.sql.Sql;
 
-/** The files that trials read, made once for all tests. */
+/** The files that trials read, made once by each process of tests. */
 enum Input {
     SMALL(Input.ORDER_FILES, 300_000),
     WIDE(2 * Input.ORDER_FILES, 1_200_000);
@@ -33,7 +33,8 @@ enum Input {
     }
 
     synchronized Path folder() throws IOException {
-        Path folder = TRIALS.resolve("input-" + name().toLowerCase(Locale.ROOT));
+        Path folder =
+                TRIALS.resolve("input-" + name().toLowerCase(Locale.ROOT) + "-" + Integer.getInteger("reckon.fork", 0));
         if (!MADE.contains(this)) {
             FileUtils.deleteDirectory(folder.toFile());
             NightWriter.write(
