@@ -26,6 +26,7 @@
     <module>simulator</module>
     <module>node</module>
     <module>settlement</module>
+    <module>transfer</module>
     <module>cli</module>
     <module>acceptance</module>
   </modules>

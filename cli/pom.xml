@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
+      <artifactId>reckon-transfer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
       <artifactId>reckon-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

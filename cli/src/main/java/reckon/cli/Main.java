@@ -17,6 +17,7 @@ import reckon.client.Endpoint;
 import reckon.client.UnknownOutcomeException;
 import reckon.net.Release;
 import reckon.plan.ReckonException;
+import reckon.transfer.postgres.PostgresUrl;
 
 @Command(
         name = "reckon",
@@ -47,6 +48,8 @@ public final class Main {
             OutputCommand.class,
             ShowCommand.class,
             DiffCommand.class,
+            ExtractCommand.class,
+            DeliverCommand.class,
             CancelCommand.class,
             VoidCommand.class,
             RetireCommand.class,
@@ -149,11 +152,12 @@ public final class Main {
     }
 
     static int report(int exitCode, @Nullable String error, boolean json) {
-        Printer.printError(String.valueOf(error));
+        String shown = PostgresUrl.withoutPasswords(String.valueOf(error));
+        Printer.printError(shown);
         if (json) {
             Map<String, String> answer = new LinkedHashMap<>();
             answer.put("state", exitCode == UNKNOWN ? "unknown" : "failed");
-            answer.put("error", String.valueOf(error));
+            answer.put("error", shown);
             Printer.printJson(answer);
         }
         return exitCode;

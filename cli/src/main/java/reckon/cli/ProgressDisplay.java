@@ -21,8 +21,14 @@ final class ProgressDisplay implements Consumer<JsonNode>, AutoCloseable {
 
     @Override
     public void accept(JsonNode run) {
+        show(
+                run.path("progress").asDouble(0),
+                run.path("waiting_for").asString(run.path("state").asString()));
+    }
+
+    /** @param progress from 0 to 1 */
+    void show(double progress, String step) {
         long now = System.nanoTime();
-        double progress = run.path("progress").asDouble(0);
         int filled = (int) (progress * BAR_WIDTH);
         String line = String.format(
                 Locale.ROOT,
@@ -31,7 +37,7 @@ final class ProgressDisplay implements Consumer<JsonNode>, AutoCloseable {
                 ".".repeat(BAR_WIDTH - filled),
                 progress * 100,
                 (now - startNanos) / 1e9,
-                Shown.line(run.path("waiting_for").asString(run.path("state").asString())));
+                Shown.line(step));
         if (terminal) {
             System.err.print(CLEAR_LINE + line.substring(0, Math.min(line.length(), LINE_WIDTH)));
         } else if (now - nextLogNanos >= 0) {

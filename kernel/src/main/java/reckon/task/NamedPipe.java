@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets DuckDB, which writes only to a path, write to a stream. The bytes never rest on a disk unchecked. */
-final class NamedPipe {
+public final class NamedPipe {
     private static final MethodHandle MKFIFO = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("mkfifo"),
@@ -31,7 +31,7 @@ final class NamedPipe {
     private NamedPipe() {}
 
     /** @param writer writes to the path on this thread, and has closed it when it returns or throws */
-    static long through(Path pipe, OutputStream out, LongSupplier writer) throws IOException {
+    public static long through(Path pipe, OutputStream out, LongSupplier writer) throws IOException {
         create(pipe);
         try {
             CompletableFuture<@Nullable IOException> copied;

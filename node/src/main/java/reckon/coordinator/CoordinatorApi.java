@@ -59,6 +59,7 @@ record CoordinatorApi(
             String key,
             String output,
             SortedMap<String, List<String>> tables,
+            List<OutputPart> files,
             @Nullable String notice) {
         static Output of(String key, String output, List<TaskReport.OutputFile> files, @Nullable String notice) {
             return new Output(
@@ -69,9 +70,19 @@ record CoordinatorApi(
                                     TaskReport.OutputFile::table,
                                     TreeMap::new,
                                     Collectors.mapping(TaskReport.OutputFile::location, Collectors.toList()))),
+                    files.stream()
+                            .map(file -> new OutputPart(file.table(), file.location(), file.rows(), file.checksum()))
+                            .toList(),
                     notice);
         }
     }
+
+    /** By which a client checks its own reading of a file. */
+    private record OutputPart(
+            String table,
+            String location,
+            long rows,
+            @Nullable Integer crc32c) {}
 
     private record SeriesStart(@Nullable Long last) {}
 

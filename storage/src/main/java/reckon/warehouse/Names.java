@@ -14,7 +14,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 
 /** Users' text as one part of a path. Different texts give different names. */
-final class Names {
+public final class Names {
     private static final int MAX_KEY_BYTES = 1_000;
     private static final int MAX_NAME_CHARACTERS = 200;
     private static final int HASH_CHARACTERS = 32;
@@ -33,7 +33,7 @@ final class Names {
     }
 
     /** A leading dot is escaped too, for it would hide the folder or leave the warehouse. */
-    static String encode(String text) {
+    public static String encode(String text) {
         StringBuilder name = new StringBuilder();
         for (byte next : text.getBytes(UTF_8)) {
             boolean plain = next > 0 && (Character.isLetterOrDigit(next) || next == '-' || next == '_');

@@ -2,7 +2,6 @@ package reckon.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,16 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.plan.Installation;
 import reckon.sql.Sql;
 
 /** Runs the SQL and the commands of docs/week.md as they stand. It only plays the depots, and checks the bills. */
 @Execution(ExecutionMode.CONCURRENT)
 @ResourceLock("WeekTest")
 class WeekTest {
-    /** Ends a command that must be refused, and is followed by words of its message. */
-    private static final String REFUSED = "# refused: ";
-
     private final Queue<String> blocks = new ArrayDeque<>();
 
     @TempDir
@@ -103,22 +98,7 @@ class WeekTest {
     }
 
     private void runNextBlock(RunningCluster cluster) {
-        for (String command : blocks.remove().lines().toList()) {
-            ProcessBuilder shell = Installation.reckon(List.of(), List.of())
-                    .command("bash", "-c", command)
-                    .directory(folder.toFile());
-            shell.environment().put("RECKON_CLUSTER", cluster.dir().toString());
-            shell.environment()
-                    .put("PATH", Installation.home().resolve("bin") + File.pathSeparator + System.getenv("PATH"));
-            Reckon.Result result = Reckon.call(shell);
-            int refusal = command.indexOf(REFUSED);
-            if (refusal < 0) {
-                result.expect(0);
-            } else {
-                assertThat(result.exitCode()).as(command).isIn(1, 2);
-                assertThat(result.err()).contains(command.substring(refusal + REFUSED.length()));
-            }
-        }
+        Manual.run(blocks.remove(), command -> Manual.shell(command, folder, cluster));
     }
 
     private void upload(String path, String... rows) throws IOException {

@@ -1,0 +1,2 @@
+/** Hands a published run to a target, exactly once. */
+package reckon.transfer.deliver;

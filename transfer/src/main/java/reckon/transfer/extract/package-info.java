@@ -1,0 +1,2 @@
+/** Copies one snapshot of PostgreSQL tables to Parquet. */
+package reckon.transfer.extract;

@@ -1,0 +1,105 @@
+package reckon.transfer.postgres;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import org.apache.commons.io.function.IOConsumer;
+import org.postgresql.Driver;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.copy.PGCopyOutputStream;
+import reckon.plan.ReckonException;
+import reckon.transfer.Queries;
+
+/** One session. Closing it rolls back what is not committed. */
+public final class Postgres implements AutoCloseable {
+    /** Whatever the server, the role and this machine prefer, values have one spelling, with all their digits. */
+    private static final String SETTINGS = """
+            SET TimeZone = 'UTC'; SET DateStyle = 'ISO, YMD'; SET extra_float_digits = 3; SET bytea_output = 'hex';
+            SET standard_conforming_strings = on;
+            SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 6""";
+
+    private final PostgresUrl url;
+    private final Connection connection;
+
+    public Postgres(PostgresUrl url) {
+        this.url = url;
+        try {
+            connection = Objects.requireNonNull(new Driver().connect(url.forTheDriver(), url.properties()));
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+        execute(SETTINGS);
+    }
+
+    public static String identifier(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    /** As {@link Queries#rows}. */
+    public List<List<String>> rows(String sql, Object... parameters) {
+        return Queries.rows(connection, this::failure, sql, parameters);
+    }
+
+    public void execute(String sql, Object... parameters) {
+        var _ = rows(sql, parameters);
+    }
+
+    /** @param relation a qualified and quoted name */
+    public List<PostgresColumn> columnsOf(String relation) {
+        return rows(PostgresColumn.OF_A_RELATION, relation).stream()
+                .map(PostgresColumn::of)
+                .toList();
+    }
+
+    public CopyOut copyOut(String sql) {
+        try {
+            return connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Returns the number of rows that the table took. */
+    public long copyIn(String sql, IOConsumer<OutputStream> writer) throws IOException {
+        try {
+            PGCopyOutputStream out = new PGCopyOutputStream(connection.unwrap(PGConnection.class), sql);
+            writer.accept(out);
+            return out.endCopy();
+        } catch (SQLException e) {
+            throw failure(e);
+        } catch (IOException e) {
+            if (e.getCause() instanceof SQLException cause) {
+                throw failure(cause);
+            }
+            throw e;
+        }
+    }
+
+    /** A connection that is lost or turned away leaves the outcome open. One that lacks a password is the user's to mend. */
+    public ReckonException failure(SQLException cause) {
+        String state = Objects.toString(cause.getSQLState(), "");
+        String message = url + ": " + cause.getMessage();
+        if (state.matches("28...|08004|3D000")) {
+            return new ReckonException(ReckonException.Kind.USAGE, message, cause);
+        }
+        return state.matches("08...|57P..|53300")
+                ? new ReckonException(
+                        ReckonException.Kind.UNREACHABLE,
+                        message + "\nRepeat the command, which does nothing twice.",
+                        cause)
+                : new ReckonException(ReckonException.Kind.DATA, message, cause);
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+}

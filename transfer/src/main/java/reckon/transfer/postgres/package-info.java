@@ -1,0 +1,2 @@
+/** Connections to PostgreSQL, and its types. */
+package reckon.transfer.postgres;

@@ -1,0 +1,190 @@
+package reckon.transfer.extract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.ReckonException;
+import reckon.s3.S3Store;
+import reckon.sql.Sql;
+import reckon.testing.LocalPostgres;
+import reckon.testing.Tool;
+import reckon.transfer.CuttingProxy;
+import reckon.transfer.Progress;
+import reckon.transfer.Queries;
+import reckon.transfer.Workbench;
+import reckon.transfer.place.Place;
+
+class ExtractTest {
+    private static final Progress UNSEEN = (_, _) -> {};
+
+    @TempDir
+    Path folder;
+
+    private LocalPostgres database;
+
+    @BeforeEach
+    void start() throws IOException {
+        database = LocalPostgres.newDatabase();
+    }
+
+    @Test
+    void pyarrowReadsEveryTypeAsItWasInserted() throws IOException {
+        Path python = Tool.READERS.require();
+        database.psql("""
+                ALTER DATABASE %s SET TimeZone = 'Asia/Kolkata';
+                CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN price AS numeric(38,10); CREATE DOMAIN fee AS price;
+                CREATE TABLE t (a bool, b int2, c int4, d int8, e real, f float8, g fee, "H h" text, i char(4), j bytea,
+                                k date, l time, m timestamp, n timestamptz, o uuid, p mood, q json);
+                INSERT INTO t VALUES (true, -32768, 2147483647, 9223372036854775807, '-0', 0.1::float8 + 0.2::float8,
+                    1234567890123456789012345678.0123456789, E'\\\\N\\t"ö😀\\r\\n\\\\.', 'ab', '\\x005cff', '2027-01-04', '23:59:59.999999',
+                    '1582-10-05 01:02:03.000004', '2027-01-04 00:30+01', 'f0000000-0000-0000-0000-000000000001', 'calm', '{"a": 1.10}');
+                INSERT INTO t ("H h", j, f) VALUES ('', '', 'NaN');""".formatted(database.name()));
+
+        extract(Map.of(), UNSEEN, "t");
+
+        Process reader = new ProcessBuilder(
+                        python.toString(),
+                        "-c",
+                        """
+                import sys, pyarrow.parquet as pq
+                t = pq.ParquetFile(sys.argv[1]).read()
+                for name in t.column_names: print(ascii(f"{name}|{t[name].type}|{t[name][0].as_py()}|{t[name][1].as_py()}")[1:-1])
+                """,
+                        folder.resolve("out/t/part-00000.parquet").toString())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(reader.inputReader(StandardCharsets.UTF_8).readAllLines())
+                .containsExactly(
+                        "a|bool|True|None",
+                        "b|int16|-32768|None",
+                        "c|int32|2147483647|None",
+                        "d|int64|9223372036854775807|None",
+                        "e|float|-0.0|None",
+                        "f|double|0.30000000000000004|nan",
+                        "g|decimal128(38, 10)|1234567890123456789012345678.0123456789|None",
+                        "H h|string|\\\\N\\t\"\\xf6\\U0001f600\\r\\n\\\\.|",
+                        "i|string|ab|None",
+                        "j|binary|b'\\\\x00\\\\\\\\\\\\xff'|b''",
+                        "k|date32[day]|2027-01-04|None",
+                        "l|time64[us]|23:59:59.999999|None",
+                        "m|timestamp[us]|1582-10-05 01:02:03.000004|None",
+                        "n|timestamp[us, tz=UTC]|2027-01-03 23:30:00+00:00|None",
+                        "o|extension<arrow.uuid>|f0000000-0000-0000-0000-000000000001|None",
+                        "p|string|calm|None",
+                        "q|string|{\"a\": 1.10}|None");
+    }
+
+    @Test
+    void farTimesKeepTheirDistanceFromTheEpoch() throws IOException {
+        database.psql("""
+                CREATE TABLE t AS SELECT x::date AS d, x::timestamp AS s, x::timestamptz AS z
+                FROM unnest(ARRAY['0044-03-15 12:00 BC', '12345-01-01 00:00', 'infinity', '-infinity']) x""");
+
+        extract(Map.of(), UNSEEN, "t");
+
+        assertThat(read(
+                        "d - DATE '1970-01-01' || '|' || epoch(s)::BIGINT || '|' || epoch(z)::BIGINT",
+                        "t",
+                        "WHERE isfinite(d)"))
+                .isEqualTo(
+                        database.psql(
+                                "SELECT d - '1970-01-01', extract(epoch FROM s)::int8, extract(epoch FROM z)::int8 FROM t WHERE isfinite(d)"));
+        assertThat(read("concat_ws(' ', d, s, z)", "t", "WHERE isinf(d)"))
+                .containsExactly("infinity infinity infinity", "-infinity -infinity -infinity");
+    }
+
+    @Test
+    void aColumnWithoutAnExactTypeNeedsOneThatHoldsItsValues() throws IOException {
+        database.psql(
+                "CREATE VIEW v AS SELECT 1.23450::numeric AS total, interval '1 day' AS term, 'NaN'::numeric(5,2) AS odd");
+
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "v"))
+                .hasMessageContainingAll("--type 'v.total=DECIMAL(18,4)'", "v.term is interval: --type 'v.term=text'");
+        assertThatThrownBy(() ->
+                        extract(Map.of("v.total", "DECIMAL(18,3)", "v.term", "text", "v.odd", "text"), UNSEEN, "v"))
+                .hasMessageStartingWith("v.total has the value '1.23450', which DECIMAL(18,3) cannot hold");
+        assertThatThrownBy(() -> extract(Map.of("v.total", "text", "v.term", "text"), UNSEEN, "v"))
+                .hasMessageStartingWith("v.odd has the value 'NaN'");
+        assertThatThrownBy(() -> extract(Map.of("v.totl", "text"), UNSEEN, "v")).hasMessageContaining("v.totl");
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "w")).hasMessageContaining("has no table or view w");
+        assertThat(folder).isEmptyDirectory();
+
+        extract(Map.of("v.total", "DECIMAL(18,4)", "v.term", "text", "v.odd", "text"), UNSEEN, "v");
+
+        assertThat(read("concat_ws('|', total, term, odd)", "v", "")).containsExactly("1.2345|1 day|NaN");
+    }
+
+    @Test
+    void allTablesAreOfOneSnapshotWhichARepeatKeeps() throws IOException {
+        database.psql("""
+                CREATE TABLE a AS SELECT generate_series(1, 5000) AS n; CREATE SCHEMA s; CREATE TABLE s."B" AS TABLE a;
+                CREATE MATERIALIZED VIEW t AS TABLE a LIMIT 0""");
+        AtomicBoolean changed = new AtomicBoolean();
+
+        Place.Filled first = extract(
+                Map.of(),
+                (_, _) -> {
+                    if (!changed.getAndSet(true)) {
+                        database.psql("DELETE FROM a; DELETE FROM s.\"B\"");
+                    }
+                },
+                "a",
+                "s.\"B\"",
+                "t");
+        Place.Filled repeat = extract(Map.of(), UNSEEN, "t", "a", "s.\"B\"");
+
+        assertThat(database.psql("SELECT count(*) FROM s.\"B\"")).containsExactly("0");
+        assertThat(read("sum(n)", "s.B", "")).containsExactly("12502500");
+        assertThat(read("count(n)", "t", "")).containsExactly("0");
+        assertThat(repeat).isEqualTo(new Place.Filled(first.contents(), true));
+    }
+
+    @Test
+    void rowsThatEndEarlyAreNoTable() throws IOException {
+        database.psql("""
+                CREATE VIEW failing AS SELECT 1 / (9000 - n) AS n FROM generate_series(1, 10000) n;
+                CREATE TABLE t AS SELECT 'row ' || generate_series(1, 50000) AS n""");
+
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "failing")).hasMessageContaining("division by zero");
+        try (CuttingProxy proxy = new CuttingProxy(database, (_, text) -> text.contains("row 4000"))) {
+            assertThatThrownBy(() -> new Extract(proxy.url(), List.of("t"), Map.of()).into(place(), UNSEEN))
+                    .isInstanceOfSatisfying(
+                            ReckonException.class,
+                            e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.UNREACHABLE));
+        }
+
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    private Place place() throws IOException {
+        return Place.at(folder.resolve("out").toString(), S3Store::shared);
+    }
+
+    private Place.Filled extract(Map<String, String> types, Progress progress, String... tables) throws IOException {
+        return new Extract(CuttingProxy.urlOf(database), List.of(tables), types).into(place(), progress);
+    }
+
+    private List<String> read(String expression, String table, String rest) throws IOException {
+        try (Workbench bench = new Workbench(List.of(folder))) {
+            String files = Sql.literal(folder + "/out/" + table + "/*.parquet");
+            return Queries.rows(
+                            bench.connection(),
+                            e -> {
+                                throw new AssertionError(e);
+                            },
+                            "SELECT " + expression + " FROM " + files + " " + rest)
+                    .stream()
+                    .map(List::getFirst)
+                    .toList();
+        }
+    }
+}
