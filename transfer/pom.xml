@@ -26,12 +26,25 @@
       <version>3.55.1</version>
       <scope>provided</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.reckon</groupId>
-      <artifactId>reckon-stores</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
+  <profiles>
+    <!-- bin/reckon builds without tests, and then this jar does not exist. -->
+    <profile>
+      <id>with-tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.reckon</groupId>
+          <artifactId>reckon-stores</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
