@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -57,6 +58,31 @@ class IncompleteDeliveryTest extends InputFixture {
         assertThat(read("in/*.csv")).containsExactly("in/a.csv");
         put("in/north/_SUCCESS", "");
         assertThat(read("in")).containsExactly("in/a.csv");
+    }
+
+    @Test
+    void aPartitionIsRefusedWhileSparkHasNotFinishedItsTable() throws IOException {
+        put("t/day=1/depot=7/a.csv", ROWS);
+        put("t/_temporary/0/task_1/day=1/depot=7/b.csv", ROWS);
+        for (String glob : List.of("t/day=1", "t/day=1/*/*.csv", "t/day=1/depot=7/*.csv")) {
+            assertFails(DATA, () -> read(glob), "t/_temporary", "_SUCCESS");
+        }
+        assertFails(DATA, () -> readIn("t/day=1", "."), "../_temporary", "_SUCCESS");
+        put("t/_SUCCESS", "");
+        assertThat(read("t/day=1")).containsExactly("t/day=1/depot=7/a.csv");
+        assertThat(readIn("t/day=1", ".")).containsExactly("depot=7/a.csv");
+    }
+
+    @Test
+    void aListCountsBesideANamedFileAndInAnyFolderAbove() throws IOException {
+        put("SHA256SUMS", SHA + "  ./night/events/b.csv\n");
+        put("night/MD5SUMS", DigestUtils.md5Hex(ROWS) + "  rates.csv\n");
+        put("night/events/b.csv", CUT);
+        put("night/rates.csv", CUT);
+        assertFails(DATA, () -> read("night/events/*.csv"), "night/events/b.csv has the checksum");
+        assertFails(DATA, () -> read("night/rates.csv"), "night/rates.csv has the checksum");
+        put("night/events/b.csv", ROWS);
+        assertThat(read("night/events/*.csv")).containsExactly("night/events/b.csv");
     }
 
     @Test
@@ -116,6 +142,9 @@ class IncompleteDeliveryTest extends InputFixture {
                 new Sum("b.csv.sha256", ("\uFEFF" + SHA.toUpperCase(Locale.ROOT) + "\r\n").getBytes(UTF_16LE)),
                 new Sum("b.csv.md5", DigestUtils.md5Hex(ROWS)),
                 new Sum("SHA256SUMS", DigestUtils.sha256Hex("") + "  gone.csv\r\n" + SHA + " *./b.csv\r\n"),
+                new Sum("b.csv.md5sum", DigestUtils.md5Hex(ROWS)),
+                new Sum("SHA256SUMS", "SHA256 (b.csv) = " + SHA + "\r\n"),
+                new Sum("sha256sums.txt", SHA + " b.csv\n"),
                 new Sum("night.sha1", DigestUtils.sha1Hex(ROWS) + "  b.csv\n"))) {
             String folder = "d" + number++;
             put(folder + "/" + sum.name(), sum.text());
@@ -157,8 +186,12 @@ class IncompleteDeliveryTest extends InputFixture {
     }
 
     private List<String> read(String... globs) throws IOException {
-        String root = inBucket ? bucket.toString() : input.root.toString();
-        var store = inBucket ? new BucketStore(LocalS3.shared().store(), root, false) : new FolderStore(input.root);
+        return readIn("", globs);
+    }
+
+    private List<String> readIn(String folder, String... globs) throws IOException {
+        String root = (inBucket ? bucket : input.root) + (folder.isEmpty() ? "" : "/" + folder);
+        var store = inBucket ? new BucketStore(LocalS3.shared().store(), root, false) : new FolderStore(Path.of(root));
         try (LocalSite site = new LocalSite((_, _) -> store);
                 Catalog catalog = Catalog.shared(site, root, "")) {
             catalog.input().recall(() -> ofEarlierRun);

@@ -3,6 +3,7 @@ package reckon.input.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,15 +21,19 @@ import reckon.plan.Lists;
 
 /** The checksums that a sender has put beside its files: {@code a.csv.sha256} for one, or a list such as {@code SHA256SUMS}. */
 final class ChecksumFiles {
-    static final List<String> ENDINGS = List.of(".md5", ".sha1", ".sha256", ".sha512");
+    private static final List<String> KINDS = List.of("md5", "sha1", "sha256", "sha512");
 
-    private static final Pattern NAME =
-            Pattern.compile("(?is)(.*)\\.(?:md5|sha1|sha256|sha512)|(?:.*/)?(?:md5|sha1|sha256|sha512)sums");
+    private static final Pattern NAME = Pattern.compile(
+            "(?is)(.*)\\.(?:KIND)(?:sum)?|(?:.*/)?(?:KIND)sums?(?:\\.txt)?".replace("KIND", String.join("|", KINDS)));
 
     /** Wherever the tool puts it: alone, before the file's name, or after it. */
     private static final Pattern DIGITS = Pattern.compile("(?<![^\\s=])\\\\?(\\p{XDigit}{32,})(?!\\S)");
 
-    private static final Pattern LINE = Pattern.compile("(?m)^(\\p{XDigit}{32,}) [ *](?:\\./)?(.+)$");
+    /** The lines that {@code sha256sum -c} takes: the digits before the name, or {@code SHA256 (a.csv) = digits}. */
+    private static final List<Pattern> LINES = List.of(
+            Pattern.compile("(?m)^(?<sum>\\p{XDigit}{32,})\\h[ *]?(?:\\./)?(?<name>.+)$"),
+            Pattern.compile("(?m)^[\\w-]+ ?\\((?:\\./)?(?<name>.+)\\) ?= ?(?<sum>\\p{XDigit}{32,})$"));
+
     private static final int MOST_BYTES = 64 << 20;
 
     private record Sent(String path, String checksum) {}
@@ -40,6 +45,19 @@ final class ChecksumFiles {
     ChecksumFiles(Store store, Glob glob) {
         this.store = store;
         this.glob = glob;
+    }
+
+    /** What the search does not come across: the checksum of a file at which it starts, and a list in any folder above. */
+    List<String> outside() {
+        List<String> outside = new ArrayList<>();
+        for (String kind : KINDS) {
+            outside.add(glob.start() + "." + kind);
+            for (String folder = glob.start(); !folder.isEmpty(); ) {
+                folder = Leftovers.folderOf(folder);
+                outside.add(folder + kind.toUpperCase(Locale.ROOT) + "SUMS");
+            }
+        }
+        return outside;
     }
 
     /** Must see every name in the folders of the files that are read. */
@@ -55,8 +73,7 @@ final class ChecksumFiles {
                 List.copyOf(paths),
                 path -> subjectOf(path)
                         .map(found::containsKey)
-                        .orElseGet(() ->
-                                !Leftovers.nameOf(path).startsWith(".") && glob.searches(Leftovers.folderOf(path))));
+                        .orElseGet(() -> !Leftovers.nameOf(path).startsWith(".") && mayList(Leftovers.folderOf(path))));
         for (List<Sent> sums :
                 Parallel.map(wanted, store.parallelism(), path -> Failures.reading(path, () -> read(path)))) {
             for (Sent sent : Lists.filter(sums, any -> ExpectedFile.isChecksum(any.checksum()))) {
@@ -65,6 +82,10 @@ final class ChecksumFiles {
                         (_, entry) -> entry.withChecksum(sent.checksum().toLowerCase(Locale.ROOT)));
             }
         }
+    }
+
+    private boolean mayList(String folder) {
+        return glob.searches(folder) || glob.start().startsWith(folder);
     }
 
     /** A file that was packed after its checksum was taken is there. Another machine may have one that is not. */
@@ -94,9 +115,9 @@ final class ChecksumFiles {
         String text = store.find(path).map(this::textOf).orElse("");
         return subjectOf(path)
                 .map(file -> DIGITS.matcher(text).results().limit(1).map(sum -> new Sent(file, sum.group(1))))
-                .orElseGet(() -> LINE.matcher(text)
-                        .results()
-                        .map(line -> new Sent(Leftovers.folderOf(path) + line.group(2), line.group(1))))
+                .orElseGet(() -> LINES.stream()
+                        .flatMap(form -> form.matcher(text).results())
+                        .map(line -> new Sent(Leftovers.folderOf(path) + line.group("name"), line.group("sum"))))
                 .toList();
     }
 

@@ -45,11 +45,6 @@ public final class FolderStore implements Store {
                 if (!Files.notExists(root.resolve(start))) {
                     Listing listing = new Listing(this, glob, root.toRealPath().toString());
                     visit(confined(start), start, glob, listing, parallelism());
-                    // A search that starts at a file does not come across its neighbours.
-                    ChecksumFiles.ENDINGS.stream()
-                            .map(start::concat)
-                            .filter(path -> Files.exists(root.resolve(path)))
-                            .forEach(listing::pass);
                     found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
                 }
             }
@@ -98,11 +93,12 @@ public final class FolderStore implements Store {
     }
 
     private void explore(String log, Listing listing) {
-        if (!Files.isDirectory(root.resolve(log))) {
+        boolean isFolder = log.endsWith("/");
+        if (!(isFolder ? Files.isDirectory(root.resolve(log)) : Files.exists(root.resolve(log)))) {
             return;
         }
         listing.notice(log);
-        if (log.startsWith(Listing.UP) && !Files.isReadable(root.resolve(log))) {
+        if (!isFolder || (log.startsWith(Listing.UP) && !Files.isReadable(root.resolve(log)))) {
             return;
         }
         try (Stream<Path> children = Files.list(root.resolve(log))) {

@@ -34,7 +34,7 @@ public final class Glob {
 
     /** Notes, checksums and markers, which hold no rows. */
     private static final Pattern NO_DATA = Pattern.compile(
-            "(?i)((^|/)(readme(\\.txt)?|success|done|(md5|sha\\d+)sums)|\\.(md|crc|md5|sha\\d+|done|ok)|_\\$folder\\$)\\z");
+            "(?i)((^|/)(readme(\\.txt)?|success|done|(md5|sha\\d+)sums?(\\.txt)?)|\\.(md|crc|(md5|sha\\d+)(sum)?|done|ok)|_\\$folder\\$)\\z");
 
     private final String text;
     private final SourceSpec spec;

@@ -2,6 +2,7 @@ package reckon.input.store;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.plan.Json;
@@ -49,6 +51,10 @@ final class Leftovers {
     private final SortedSet<String> begun = new TreeSet<>();
     private final Set<String> finished = new HashSet<>();
     private final String root;
+
+    /** The folders in whose key folders the search starts. A writer of partitions keeps its marks at the top. */
+    private final List<String> tops = new ArrayList<>();
+
     private final SortedSet<String> marks = new TreeSet<>();
 
     /** By the whole path of a table or partition, one of its transactions. */
@@ -59,6 +65,21 @@ final class Leftovers {
         this.glob = glob;
         this.store = store;
         this.root = "/" + root + "/";
+        String folder = glob.start().replaceFirst("(?<=[^/])\\z", "/");
+        for (String name : List.of((root + "/" + folder).split("/+")).reversed()) {
+            if (!name.contains("=")) {
+                break;
+            }
+            folder = folder.isEmpty() || folder.startsWith(Listing.UP) ? folder + Listing.UP : folderOf(folder);
+            tops.add(folder);
+        }
+    }
+
+    /** What it must be told of, though the search does not come across it. */
+    List<String> outside() {
+        return tops.stream()
+                .flatMap(top -> Stream.of(top + "_temporary/", top + "_SUCCESS"))
+                .toList();
     }
 
     /** Must see every name in the folders of the files that are read. */
@@ -92,7 +113,7 @@ final class Leftovers {
         BiConsumer<String, String> report =
                 (path, text) -> onLacking.accept(new Unreadable(path, DATA, text, true, false));
         for (String folder : begun) {
-            if (!finished.contains(folder) && glob.searches(folder)) {
+            if (!finished.contains(folder) && (glob.searches(folder) || tops.contains(folder))) {
                 report.accept(
                         folder + "_temporary",
                         folder + "_temporary has no _SUCCESS beside it, so its writer has not finished."

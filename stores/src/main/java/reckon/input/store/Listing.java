@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** The files that one glob finds in a store, unless reading just those would give a wrong table. */
@@ -60,6 +61,10 @@ final class Listing {
     private final String root;
     private final Leftovers leftovers;
     private final ChecksumFiles checksums;
+
+    /** Paths that can tell of the glob's files, and that its search does not come across. */
+    private final List<String> outside;
+
     private final SortedMap<String, Store.Entry> found = new TreeMap<>();
     private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
@@ -69,6 +74,7 @@ final class Listing {
         this.checksums = new ChecksumFiles(store, glob);
         this.root = root;
         this.glob = glob;
+        outside = Lists.join(leftovers.outside(), checksums.outside());
     }
 
     String root() {
@@ -104,8 +110,13 @@ final class Listing {
         checksums.notice(path);
     }
 
-    /** Takes note of a path if it belongs to a table's log. A folder's ends in a slash. Any thread may call it. */
+    /** Takes note of a path if it belongs to a table's log or is {@link #outside}. A folder's ends in a slash. Any thread may call it. */
     void notice(String path) {
+        for (String start : outside) {
+            if (path.startsWith(start)) {
+                pass(path);
+            }
+        }
         for (TableFormat format : TABLE_FORMATS) {
             int at = path.lastIndexOf(format.log());
             int end = at + format.log().length();
@@ -118,11 +129,12 @@ final class Listing {
     }
 
     /**
-     * @param explore sees to it that what a folder holds, if there is one, has been {@link #notice noticed}
+     * @param explore sees to it that a file, or what a folder holds, has been {@link #notice noticed}
      * @param threads how many may call it at once
      */
     SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
         found.values().removeIf(this::marksFolder);
+        Parallel.inSlices(outside, threads, 1, paths -> paths.forEach(explore));
         // A file that is named in full is the user's own choice.
         if (!found.containsKey(glob.prefix()) && !glob.isSettled()) {
             refuseTables(explore, threads);
