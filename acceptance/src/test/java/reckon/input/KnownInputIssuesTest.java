@@ -87,6 +87,43 @@ class KnownInputIssuesTest {
         }
     }
 
+    /** The expected ids are DuckDB 1.5.1's, which reads these columns as a DATE and a BOOLEAN. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
+            ORDER BY day DESC LIMIT 1 ~ types = {day: 'DATE'}, dateformat = '%m/%d/%y'
+            WHERE paid = 'true'       ~ types = {paid: 'BOOLEAN'}
+            """)
+    void aReportReadsShortYearsAndFlagsAsDuckDbDoes(String clause, String declaration, @TempDir Path folder)
+            throws IOException {
+        try (InProcess engine = new InProcess(folder)) {
+            Files.writeString(
+                    Files.createDirectories(engine.input()).resolve("a.csv"),
+                    "id,day,paid\n1,12/31/26,no\n2,01/14/27,yes\n");
+            Function<String, List<String>> ids = options -> RunningCluster.rows("FROM '"
+                    + engine.run(
+                                    "CREATE TABLE t AS SELECT id FROM read_csv('a.csv'" + options + ") " + clause,
+                                    InProcess.OPTIONS)
+                            .output()
+                    + "/t/*.parquet'");
+            assertThat(ids.apply(", " + declaration)).containsExactly("2");
+            List<String> undeclared = ids.apply("");
+            ExpectedToFail.because(
+                    "they stay text, and only a pipeline that bills must declare them",
+                    () -> assertThat(undeclared).containsExactly("2"));
+        }
+    }
+
+    @Test
+    void aPaddedMonthMayBeComparedBesideAGuessedInteger() throws IOException {
+        write("a.csv", "id,day/1,2027-01-04/");
+        var _ = checked("SELECT day FROM 'a.csv' WHERE month(day) = '01'::INTEGER");
+        Throwable refusal = catchThrowable(() -> checked("SELECT day FROM 'a.csv' WHERE month(day) = '01'"));
+        assertThat(Optional.ofNullable(refusal).stream())
+                .allMatch(each -> each.toString().contains("leading zero"));
+        ExpectedToFail.because(
+                "no BIGINT is traced to its column", () -> assertThat(refusal).isNull());
+    }
+
     @Test
     void aDeclarationSettlesAFileWithTwoMeanings(@TempDir Path folder) throws IOException {
         write("a.csv", "Acme,Kiel/Beta,Ulm");

@@ -37,11 +37,11 @@ public final class ComparedTexts {
     private static final String PARAMETER = "compared text";
     static final String COMPLAINT = ", which cannot hold all of it; cast it to the type that is meant) ";
 
-    /** For Java and for DuckDB. */
-    private static final String LEADING_ZERO = "^\\s*[-+]?0\\d";
+    /** What makes a code of digits, as in 012 and +4930. For Java and for DuckDB. */
+    private static final String LEADING_ZERO = "^\\s*(-?0|\\+)\\d";
 
     static final String BESIDE_A_GUESS =
-            "without its leading zero, and an undeclared column of integers may hold such codes."
+            "without its leading zero or plus, and an undeclared column of integers may hold such codes."
                     + " Declare that column as TEXT, or cast the text";
 
     private static final Pattern SEARCHES = Pattern.compile(

@@ -64,6 +64,7 @@ public final class CutConstants {
     /** A bare string gets the type that its place asks for, so that {@code 1 = '1.4'}, and {@code coalesce(n, '2.6')} is 3. */
     public static void check(JsonNode plan) {
         List<JsonNode> nodes = Nodes.all(plan);
+        nodes.forEach(CutConstants::refuseCastToNull);
         if (nodes.stream().noneMatch(CutConstants::isCut)) {
             return;
         }
@@ -80,6 +81,17 @@ public final class CutConstants {
                 throw new Refusal(Sql.literal(textOf(node)) + " is read as a " + Types.of(node)
                         + ", which cannot hold all of it; cast it to the type that is meant");
             }
+        }
+    }
+
+    /** A NULL without a type is held as an INTEGER, so {@code lag(NULL, 1, '007')} would be 7. DuckDB fails there. */
+    private static void refuseCastToNull(JsonNode node) {
+        if (Nodes.type(node).equals("OPERATOR_CAST")
+                && Nodes.text(Types.declared(node), "id").equals("NULL")
+                && !Nodes.text(Types.declared(Nodes.child(node, 0)), "id").matches("NULL|INTEGER")) {
+            throw new Refusal(
+                    "a " + Types.of(Nodes.child(node, 0))
+                            + " would take the type of a column that has none, being always NULL; cast that column to the type that is meant");
         }
     }
 
