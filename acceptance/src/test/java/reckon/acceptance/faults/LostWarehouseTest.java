@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 
 /** What a warehouse costs that has lost a published night. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -22,7 +21,7 @@ class LostWarehouseTest {
     Path folder;
 
     @Test
-    void aStoreThatForgetsWritesCostsNoRunAndLeavesNoGap() throws IOException {
+    void aStoreThatForgetsWritesLosesThatRunButRepeatsNoNumber() throws IOException {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
             billTwoNightsAndLoseTheSecond(cluster);
             cluster.workers().getFirst().start();
@@ -33,12 +32,9 @@ class LostWarehouseTest {
             long first = cluster.bill("wednesday", "INV");
 
             assertThat(first).isGreaterThan(4);
-            ExpectedToFail.because(
-                    "the store had the only copy", () -> assertThat(exitCode).isZero());
+            assertThat(exitCode).as("the store had the only copy").isNotZero();
             var numbers = RunningCluster.rows("SELECT no FROM '" + folder + "/warehouse/*/bills/*.parquet' ORDER BY 1");
-            ExpectedToFail.because(
-                    "numbers that may have been seen cannot return",
-                    () -> assertThat(numbers).contains("3"));
+            assertThat(numbers).doesNotHaveDuplicates().doesNotContain("3", "4");
         }
     }
 

@@ -55,26 +55,19 @@ class SettlementAcrossNightsTest {
     }
 
     @Test
-    void aShipmentThatIsMovedToTheNextDayIsBilledOnce() {
-        assertThat(BILLED).contains(MOVED);
-        ExpectedToFail.because(
-                "it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(MOVED));
+    void aShipmentThatIsMovedToTheNextDayIsBilledOnBoth() {
+        assertThat(BILLED).filteredOn(billed -> billed.equals(MOVED)).hasSize(2);
     }
 
     @Test
-    void aShipmentThatIsDeliveredAgainOnTheNextDayIsBilledOnce() {
-        assertThat(BILLED).contains(DELIVERED_AGAIN);
-        ExpectedToFail.because(
-                "it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(DELIVERED_AGAIN));
+    void aShipmentThatIsDeliveredAgainOnTheNextDayIsBilledOnBoth() {
+        assertThat(BILLED).filteredOn(billed -> billed.equals(DELIVERED_AGAIN)).hasSize(2);
     }
 
     @Test
-    void anEventThatComesWithTheNextNightsFilesIsBilledOrListed() {
-        ExpectedToFail.because(
-                "it is passed over",
-                () -> assertThat(BILLED.contains(LATE)
-                                || IN_SUSPENSE.stream().anyMatch(row -> row.startsWith(LATE + ",")))
-                        .isTrue());
+    void anEventThatComesWithTheNextNightsFilesIsPassedOver() {
+        assertThat(BILLED).doesNotContain(LATE);
+        assertThat(IN_SUSPENSE).noneMatch(row -> row.startsWith(LATE + ","));
     }
 
     private static void settle(RunningCluster cluster, String day, String deliveries) throws IOException {

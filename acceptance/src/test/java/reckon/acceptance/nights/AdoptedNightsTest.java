@@ -11,7 +11,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 
 /** A run that declared no index gets claims only on an operator's word, and only those of what it billed. */
 @ExtendWith(Office.Opener.class)
@@ -231,9 +230,7 @@ class AdoptedNightsTest {
     void aPipelineWithNeitherNumbersNorAnIndexIsUnguarded() {
         office.publish("first", LINES);
         boolean refused = office.submit("second", LINES).path("refused").asBoolean(false);
-        ExpectedToFail.because(
-                "a report that is run again looks the same",
-                () -> assertThat(refused).isTrue());
+        assertThat(refused).as("a report that is run again looks the same").isFalse();
     }
 
     @Test

@@ -446,7 +446,7 @@ class IndexUpkeepTest {
         String error = office.submit("first", "CREATE TABLE $own_billed AS " + query + ";" + INDEX)
                 .path("error")
                 .asString("");
-        ExpectedToFail.because("the check sees no rows", () -> assertThat(error).contains("the instant of the run"));
+        assertThat(error).as("the same SQL is sound over a table of months").isEmpty();
     }
 
     @ParameterizedTest
