@@ -32,10 +32,10 @@ class ModuleBoundariesTest {
     }
 
     @Test
-    void onlyItsOwnModuleKnowsIcebergsLibrary() {
+    void onlyTheReadersAndWritersOfLakesKnowIcebergsLibrary() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("reckon.iceberg..")
+                .resideOutsideOfPackages("reckon.iceberg..", "reckon.transfer.lake..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("org.apache.iceberg..", "org.apache.avro..")

@@ -17,17 +17,20 @@ import reckon.plan.ReckonException;
 import reckon.plan.index.Claims;
 import reckon.s3.S3Store;
 import reckon.transfer.deliver.CsvTarget;
+import reckon.transfer.deliver.OldRows;
 import reckon.transfer.deliver.Parcel;
 import reckon.transfer.deliver.PostgresTarget;
 import reckon.transfer.deliver.PublishedRun;
 import reckon.transfer.deliver.Target;
+import reckon.transfer.lake.LakeTarget;
 import reckon.transfer.place.Place;
 import reckon.transfer.postgres.PostgresUrl;
 import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "deliver",
-        description = "Hands a published run to PostgreSQL or a folder of CSV, once however often it is repeated.",
+        description =
+                "Hands a published run to PostgreSQL, a lake or a folder of CSV, once however often it is repeated.",
         sortOptions = false)
 final class DeliverCommand extends KeyCommand {
     @Option(
@@ -35,7 +38,7 @@ final class DeliverCommand extends KeyCommand {
             required = true,
             paramLabel = "TARGET",
             description =
-                    "postgresql://USER@HOST:PORT/DATABASE, or a new folder or s3:// prefix for this run's CSV files.")
+                    "postgresql://USER@HOST:PORT/DATABASE, iceberg://CATALOG/NAMESPACE, or a new folder or s3:// prefix for this run's CSV files.")
     String to;
 
     @Option(names = "--table", paramLabel = "NAME", description = "Only these, in this order. Repeatable.")
@@ -51,8 +54,9 @@ final class DeliverCommand extends KeyCommand {
     @Option(
             names = "--old-rows",
             paramLabel = "keep|delete",
-            description = "PostgreSQL: what becomes of the rows of the run that this one replaces.")
-    PostgresTarget.@Nullable OldRows oldRows;
+            description = "PostgreSQL and Iceberg: what becomes of the rows of the run that this one replaces.")
+    @Nullable
+    OldRows oldRows;
 
     @Option(names = "--split-by", paramLabel = "COLUMN", description = "CSV: one file for each value of this column.")
     @Nullable
@@ -80,17 +84,21 @@ final class DeliverCommand extends KeyCommand {
     }
 
     private Target target() throws IOException {
+        boolean isCsv = !PostgresUrl.matches(to) && !LakeTarget.matches(to);
+        refuseIf(!isCsv && (splitBy != null || formulas != null), "--split-by and --formulas are for CSV files");
         if (PostgresUrl.matches(to)) {
-            refuseIf(splitBy != null || formulas != null, "--split-by and --formulas are for CSV files");
             return new PostgresTarget(new PostgresUrl(to, System.getenv()), schema, oldRows);
+        }
+        refuseIf(schema != null, "--schema is for PostgreSQL");
+        if (!isCsv) {
+            return new LakeTarget(to, System.getenv(), S3Store::shared, oldRows);
         }
         refuseIf(
                 to.contains("://") && !to.startsWith("s3://"),
-                "--to takes a postgresql:// URL, a folder or an s3:// prefix. Reckon cannot write into another Iceberg"
-                        + " catalog; `reckon namespace create` serves its runs through its own.");
+                "--to takes postgresql://USER@HOST:PORT/DATABASE, iceberg://CATALOG/NAMESPACE, a folder or an s3:// prefix");
         refuseIf(
-                schema != null || oldRows == PostgresTarget.OldRows.DELETE,
-                "--schema and --old-rows delete are for PostgreSQL. A folder has one run, and is never changed.");
+                oldRows == OldRows.DELETE,
+                "a folder has one run and is never changed, so it has no old rows to delete");
         return new CsvTarget(Place.at(to, S3Store::shared), splitBy, formulas);
     }
 

@@ -45,16 +45,19 @@ public final class Workbench implements AutoCloseable {
 
     /** The names and types of a query's columns. */
     public List<List<String>> describe(String query) {
-        return Queries.rows(duck, Workbench::failure, "DESCRIBE " + query).stream()
-                .map(row -> row.subList(0, 2))
-                .toList();
+        return Lists.map(rows("DESCRIBE " + query), row -> row.subList(0, 2));
+    }
+
+    /** As {@link Queries#rows}. */
+    public List<List<String>> rows(String sql) {
+        return Queries.rows(duck, Workbench::failure, sql);
     }
 
     /** Returns the number of rows. */
     public long copy(String query, Path file, String options) {
         try (Statement statement = duck.createStatement()) {
             return statement.executeLargeUpdate(
-                    "COPY (%s) TO %s (%s, USE_TMP_FILE false)".formatted(query, Sql.literal(file.toString()), options));
+                    "COPY (%s) TO %s (%s)".formatted(query, Sql.literal(file.toString()), options));
         } catch (SQLException e) {
             throw failure(e);
         }
@@ -63,7 +66,7 @@ public final class Workbench implements AutoCloseable {
     /** Writes CSV without a header, in which only a NULL is empty without quotes. Returns the number of rows. */
     public long csv(String query, boolean quoteAll, OutputStream out) throws IOException {
         Path pipe = temporary("pipe");
-        String options = "FORMAT csv, HEADER false" + (quoteAll ? ", FORCE_QUOTE *" : "");
+        String options = "FORMAT csv, HEADER false, USE_TMP_FILE false" + (quoteAll ? ", FORCE_QUOTE *" : "");
         return NamedPipe.through(pipe, out, () -> copy(query, pipe, options));
     }
 
@@ -90,7 +93,7 @@ public final class Workbench implements AutoCloseable {
         } catch (SQLException e) {
             throw failure(e);
         } finally {
-            scratch.remove();
+            FileUtils.deleteQuietly(scratch.path.toFile());
         }
     }
 }

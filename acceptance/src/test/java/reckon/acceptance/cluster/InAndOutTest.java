@@ -10,13 +10,15 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.testing.LocalPostgres;
+import reckon.transfer.lake.LocalLake;
 
-/** Runs the SQL and the commands of docs/in-and-out.md as they stand, against a real PostgreSQL. */
+/** Runs the SQL and the commands of docs/in-and-out.md as they stand, against a real PostgreSQL and Iceberg's own catalog. */
 @Execution(ExecutionMode.CONCURRENT)
 class InAndOutTest {
     private static final String PAGE = "docs/in-and-out.md";
@@ -30,8 +32,16 @@ class InAndOutTest {
     private LocalPostgres erp;
     private RunningCluster cluster;
 
+    @AutoClose
+    private LocalLake lake;
+
     @Test
-    void aNightComesFromTheDatabaseAndItsInvoicesArriveOnce() throws IOException {
+    void aNightComesFromTheDatabaseAndItsInvoicesArriveOnce() throws Exception {
+        lake = new LocalLake(folder.resolve("lake").toString());
+        lake.python("""
+                columns = [("invoice_no", pa.int64()), ("entity", pa.string()), ("name", pa.string()), ("total", pa.decimal128(12, 5))]
+                lake.create_table("billing.invoices", pa.schema(columns)).update_spec().add_identity("entity").commit()
+                """);
         erp = LocalPostgres.newDatabase();
         erp.psql("""
                 CREATE TABLE customers (customer int, entity text, name text); CREATE TABLE rates (zone char(4), rate numeric);
@@ -55,6 +65,9 @@ class InAndOutTest {
             upload("1,A,20.0\n");
             runNextBlock();
             assertThat(erp.psql(INVOICES)).containsExactly("3|DE|Müller, Ann|20.25000|night-2027-01-04-b");
+            assertThat(lake.python("""
+                    for row in table("invoices").scan("entity = 'DE'").to_arrow().to_pylist(): print(row["invoice_no"], row["total"])
+                    """)).containsExactlyInAnyOrder("1 10.12500", "3 20.25000");
             call("cd outbox/2027-01-04-b && sha256sum -c SHA256SUMS").expect(0);
             assertThat(blocks).isEmpty();
 
@@ -119,6 +132,7 @@ class InAndOutTest {
 
     private ProcessBuilder shell(String command) {
         ProcessBuilder shell = Manual.shell(command, folder, cluster);
+        shell.environment().putAll(lake.environment());
         shell.environment().put("ERP", erp.url());
         shell.environment().put("PGPASSFILE", folder.resolve("pgpass").toString());
         shell.environment().remove("PGPASSWORD");

@@ -15,7 +15,7 @@ import reckon.plan.ReckonException;
  * @param written where the table's folder was when it was written
  * @param found its path now, with a slash at the end unless it is the input itself
  */
-record Locations(String root, String written, String found) {
+public record Locations(String root, String written, String found) {
     String pathOf(String location) {
         String home = plain(written + "/");
         if (!plain(location).startsWith(home)) {
@@ -71,7 +71,7 @@ record Locations(String root, String written, String found) {
     }
 
     /** Writers spell one place in several ways, and none of them escapes a character. */
-    private static String plain(String location) {
+    public static String plain(String location) {
         return location.replaceFirst("^s3[an]://", "s3://")
                 .replaceFirst("^file:/+", "/")
                 .replaceFirst("/+$", "/");

@@ -1,6 +1,7 @@
 package reckon.transfer.deliver;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.transfer.postgres.Postgres;
 
 /**
@@ -8,9 +9,6 @@ import reckon.transfer.postgres.Postgres;
  * speaks of, so that every role finds the same one, and a dump of the schema has both.
  */
 final class Deliveries {
-    /** @param oldRows what the run's delivery did with those of the runs that it replaces; empty if it replaces none */
-    record Entry(String key, String runId, String table, long rows, String oldRows, boolean deleted) {}
-
     private final Postgres postgres;
     private final String table;
 
@@ -30,11 +28,11 @@ final class Deliveries {
     }
 
     /** Of the run, of those that it replaces, and of those that replace it. */
-    List<Entry> around(PublishedRun run) {
+    List<Delivery> around(PublishedRun run) {
         return postgres.rows("""
                         SELECT run_key, run_id, table_name, row_count, old_rows, deleted_by IS NOT NULL FROM %s
                         WHERE run_key = ? OR run_key = ANY (?) OR ? = ANY (replaces) ORDER BY 1, 3""".formatted(table), run.key(), run.replaces().toArray(String[]::new), run.key()).stream()
-                .map(row -> new Entry(
+                .map(row -> new Delivery(
                         row.get(0),
                         row.get(1),
                         row.get(2),
@@ -44,7 +42,7 @@ final class Deliveries {
                 .toList();
     }
 
-    void add(PublishedRun run, String name, long rows, String oldRows) {
+    void add(PublishedRun run, String name, long rows, @Nullable OldRows oldRows) {
         postgres.execute(
                 "INSERT INTO %s (run_key, table_name, run_id, row_count, replaces, old_rows) VALUES (?, ?, ?, ?, ?, nullif(?, ''))"
                         .formatted(table),
@@ -53,10 +51,10 @@ final class Deliveries {
                 run.id(),
                 rows,
                 run.replaces().toArray(String[]::new),
-                oldRows);
+                OldRows.textOf(oldRows));
     }
 
-    void markDeleted(Entry old, PublishedRun by) {
+    void markDeleted(Delivery old, PublishedRun by) {
         postgres.execute(
                 "UPDATE %s SET deleted_by = ? WHERE run_key = ? AND table_name = ?".formatted(table),
                 by.key(),

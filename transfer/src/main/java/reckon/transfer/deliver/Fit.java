@@ -10,7 +10,7 @@ import reckon.transfer.postgres.PostgresColumn;
  * numbers and times, drops a time's zone and cuts a text's last spaces. So a pair of types must be listed here, and where
  * the target keeps less, every value is looked at.
  */
-final class Fit {
+public final class Fit {
     private static final String INTEGER = "U?(TINYINT|SMALLINT|INTEGER|BIGINT)";
     private static final String DECIMAL = "DECIMAL\\([0-9]+,[0-9]+\\)";
     private static final int MICROSECONDS = 6;
@@ -19,7 +19,7 @@ final class Fit {
     private final PostgresColumn to;
     private final String text;
 
-    Fit(Parcel.Column from, PostgresColumn to) {
+    public Fit(Parcel.Column from, PostgresColumn to) {
         this.from = from;
         this.to = to;
         text = "CAST(" + from.sql() + " AS VARCHAR)";
@@ -53,7 +53,7 @@ final class Fit {
     }
 
     /** DuckDB's expression for what COPY is given, which fails on a value that would change. Empty if the types do not fit. */
-    Optional<String> expression() {
+    public Optional<String> expression() {
         return Optional.ofNullable(
                 switch (to.type()) {
                     case "int2", "int4", "int8" ->

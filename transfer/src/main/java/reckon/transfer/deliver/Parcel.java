@@ -7,11 +7,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
@@ -28,21 +31,27 @@ import reckon.transfer.Workbench;
 /** The chosen tables of a run. A table's files are fetched and compared with their checksums when it is first read. */
 public final class Parcel implements AutoCloseable {
     /** @param type as DuckDB names it */
-    record Column(String table, String name, String type) {
-        String sql() {
+    public record Column(String table, String name, String type) {
+        public String sql() {
             return Sql.identifier(name);
         }
 
-        String label() {
+        public String label() {
             return table + "." + name;
+        }
+
+        /** @param target the type of the target's column, if it has one */
+        public String misfit(Optional<String> target) {
+            return "%s is %s, and the target%s"
+                    .formatted(label(), type, target.map("'s is "::concat).orElse(" lacks it"));
         }
     }
 
-    final PublishedRun run;
-    final List<String> tables;
+    public final PublishedRun run;
+    public final List<String> tables;
     private final Supplier<S3Store> store;
     private final Progress progress;
-    private final Workbench bench;
+    public final Workbench bench;
     private final Map<String, String> scans = new HashMap<>();
     private long rowsDone;
 
@@ -60,13 +69,29 @@ public final class Parcel implements AutoCloseable {
                 .toList());
     }
 
-    SortedMap<String, Long> rows() {
+    /** Removes a target's column of this name, or else of this name in another case. */
+    public static <T> Optional<T> take(List<T> columns, Function<T, String> nameOf, String name) {
+        Optional<T> found = columns.stream()
+                .filter(column -> nameOf.apply(column).equalsIgnoreCase(name))
+                .min(Comparator.comparing(column -> !nameOf.apply(column).equals(name)));
+        found.ifPresent(columns::remove);
+        return found;
+    }
+
+    public static ReckonException misfits(String target, List<String> columns) {
+        return new ReckonException(
+                ReckonException.Kind.USAGE,
+                "%s cannot hold these columns exactly. Alter that table, or cast them in the pipeline. Nothing was delivered.\n  %s"
+                        .formatted(target, String.join("\n  ", columns)));
+    }
+
+    public SortedMap<String, Long> rows() {
         SortedMap<String, Long> rows = new TreeMap<>();
         tables.forEach(table -> rows.put(table, run.rowsOf(table)));
         return rows;
     }
 
-    void report(String step) {
+    public void report(String step) {
         report(0, step);
     }
 
@@ -75,14 +100,22 @@ public final class Parcel implements AutoCloseable {
         progress.at(Math.min(1, (rowsDone + moreRows) / Math.max(1.0, (double) all)), step);
     }
 
-    List<Column> columnsOf(String table) throws IOException {
+    public List<Column> columnsOf(String table) throws IOException {
         return Lists.map(bench.describe("FROM " + scanOf(table)), row -> new Column(table, row.get(0), row.get(1)));
     }
 
     /** Writes these expressions of each row, as {@link Workbench#csv} does. */
     void write(String table, List<String> expressions, boolean quoteAll, OutputStream out) throws IOException {
-        String query = "SELECT " + String.join(", ", expressions) + " FROM " + scanOf(table);
-        long rows = bench.csv(query, quoteAll, reporting(table, out));
+        count(table, bench.csv(select(table, expressions), quoteAll, reporting(table, out)));
+    }
+
+    /** A query of these expressions for each row. */
+    public String select(String table, List<String> expressions) throws IOException {
+        return "SELECT " + String.join(", ", expressions) + " FROM " + scanOf(table);
+    }
+
+    /** To be called when a table has been read. */
+    public void count(String table, long rows) {
         if (rows != run.rowsOf(table)) {
             throw new ReckonException(
                     DATA,

@@ -20,8 +20,12 @@ public record PublishedRun(String key, String id, List<String> replaces, List<Fi
             long rows,
             @Nullable Integer crc32c) {}
 
-    SortedSet<String> tables() {
+    public SortedSet<String> tables() {
         return new TreeSet<>(Lists.map(files, File::table));
+    }
+
+    public boolean has(String table) {
+        return tables().stream().anyMatch(table::equalsIgnoreCase);
     }
 
     /** In the order given, or all if none is. */
@@ -44,7 +48,7 @@ public record PublishedRun(String key, String id, List<String> replaces, List<Fi
         return files.stream().filter(file -> file.table().equals(table)).toList();
     }
 
-    long rowsOf(String table) {
+    public long rowsOf(String table) {
         return filesOf(table).stream().mapToLong(File::rows).sum();
     }
 }

@@ -3,6 +3,7 @@ package reckon.transfer.deliver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
+import static reckon.transfer.deliver.Delivery.RUN_KEY;
 import static reckon.transfer.postgres.Postgres.identifier;
 
 import java.io.IOException;
@@ -24,9 +25,6 @@ import reckon.transfer.postgres.PostgresColumn;
  * @param schema quoted
  */
 record TargetTable(String schema, String name, boolean exists) {
-    /** A column that is given the run's key, by which a replacement finds the old rows. */
-    static final String RUN_KEY = "run_key";
-
     /** PostgreSQL silently cuts a longer name. */
     private static final int LONGEST_NAME_BYTES = 63;
 
@@ -71,7 +69,9 @@ record TargetTable(String schema, String name, boolean exists) {
         List<String> declared = new ArrayList<>(Lists.map(
                 columns,
                 column -> identifier(whole(column.name())) + " "
-                        + Fit.typeFor(column).orElseThrow(() -> misfit(column.label() + " is " + column.type()))));
+                        + Fit.typeFor(column)
+                                .orElseThrow(() ->
+                                        Parcel.misfits(toString(), List.of(column.label() + " is " + column.type())))));
         if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(RUN_KEY))) {
             declared.add(RUN_KEY + " text");
         }
@@ -85,24 +85,16 @@ record TargetTable(String schema, String name, boolean exists) {
         List<String> values = new ArrayList<>();
         List<String> misfits = new ArrayList<>();
         for (Parcel.Column column : parcel.columnsOf(table)) {
-            take(unfilled, column.name())
+            Optional<PostgresColumn> target = Parcel.take(unfilled, PostgresColumn::name, column.name());
+            target.ifPresent(found -> names.add(identifier(found.name())));
+            target.flatMap(found -> new Fit(column, found).expression())
                     .ifPresentOrElse(
-                            target -> {
-                                names.add(identifier(target.name()));
-                                new Fit(column, target)
-                                        .expression()
-                                        .ifPresentOrElse(
-                                                values::add,
-                                                () -> misfits.add("%s is %s, and the target's is %s"
-                                                        .formatted(column.label(), column.type(), target.spelled())));
-                            },
-                            () -> misfits.add(
-                                    "%s is %s, and the target lacks it".formatted(column.label(), column.type())));
+                            values::add, () -> misfits.add(column.misfit(target.map(PostgresColumn::spelled))));
         }
         if (!misfits.isEmpty()) {
-            throw misfit(String.join("\n  ", misfits));
+            throw Parcel.misfits(toString(), misfits);
         }
-        take(unfilled, RUN_KEY).ifPresent(target -> {
+        Parcel.take(unfilled, PostgresColumn::name, RUN_KEY).ifPresent(target -> {
             names.add(identifier(target.name()));
             values.add(Sql.literal(parcel.run.key()));
         });
@@ -120,38 +112,14 @@ record TargetTable(String schema, String name, boolean exists) {
         };
     }
 
-    private static Optional<PostgresColumn> take(List<PostgresColumn> columns, String name) {
-        Optional<PostgresColumn> found = columns.stream()
-                .filter(column -> column.name().equals(name))
-                .findFirst()
-                .or(() -> columns.stream()
-                        .filter(column -> column.name().equalsIgnoreCase(name))
-                        .findFirst());
-        found.ifPresent(columns::remove);
-        return found;
-    }
-
-    private ReckonException misfit(String columns) {
-        return new ReckonException(
-                USAGE,
-                "%s cannot hold these columns exactly. Alter that table, or cast them in the pipeline. Nothing was delivered.\n  %s"
-                        .formatted(this, columns));
-    }
-
     /** Deletes the rows of a run, which must be as many as it brought. */
-    void delete(Postgres postgres, String key, long rows) {
-        Optional<PostgresColumn> runKey = take(new ArrayList<>(postgres.columnsOf(sql())), RUN_KEY);
-        long deleted = runKey.map(column ->
-                        postgres.rows("DELETE FROM %s WHERE %s = ?".formatted(sql(), identifier(column.name())), key))
+    void delete(Postgres postgres, Delivery old) {
+        long deleted = Parcel.take(new ArrayList<>(postgres.columnsOf(sql())), PostgresColumn::name, RUN_KEY)
+                .map(column -> postgres.rows(
+                        "DELETE FROM %s WHERE %s = ?".formatted(sql(), identifier(column.name())), old.key()))
                 .map(result -> Long.parseLong(result.getFirst().getFirst()))
                 .orElse(0L);
-        if (deleted != rows) {
-            throw new ReckonException(
-                    USAGE,
-                    ("Run '%s' brought %s to %s, but %d have its key in a column run_key. Give them that, or delete them"
-                                    + " yourself and say --old-rows keep. Nothing was changed.")
-                            .formatted(key, Plural.of(rows, "row"), this, deleted));
-        }
+        old.requireDeleted(deleted, toString());
     }
 
     @Override

@@ -2,8 +2,8 @@ package reckon.transfer.deliver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static reckon.transfer.deliver.PostgresTarget.OldRows.DELETE;
-import static reckon.transfer.deliver.PostgresTarget.OldRows.KEEP;
+import static reckon.transfer.deliver.OldRows.DELETE;
+import static reckon.transfer.deliver.OldRows.KEEP;
 import static reckon.transfer.deliver.Runs.deliver;
 
 import java.io.IOException;
@@ -225,7 +225,7 @@ class PostgresTargetTest {
         assertThat(database.psql("SELECT DISTINCT run_key FROM lines")).containsExactly("tue");
     }
 
-    private Target with(PostgresTarget.OldRows oldRows) {
+    private Target with(OldRows oldRows) {
         return new PostgresTarget(CuttingProxy.urlOf(database), null, oldRows);
     }
 

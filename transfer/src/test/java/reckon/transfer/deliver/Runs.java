@@ -11,11 +11,11 @@ import reckon.s3.S3Store;
 import reckon.transfer.Workbench;
 
 /** Published runs without a cluster. */
-final class Runs {
+public final class Runs {
     private Runs() {}
 
     /** @param tablesAndQueries in turn, one pair for each file */
-    static PublishedRun of(Path folder, String key, List<String> replaces, String... tablesAndQueries)
+    public static PublishedRun of(Path folder, String key, List<String> replaces, String... tablesAndQueries)
             throws IOException {
         List<PublishedRun.File> files = new ArrayList<>();
         try (Workbench bench = new Workbench(List.of(folder))) {
@@ -31,7 +31,7 @@ final class Runs {
         return new PublishedRun(key, "id of " + key, replaces, files);
     }
 
-    static Target.Receipt deliver(PublishedRun run, Target target, String... tables) throws IOException {
+    public static Target.Receipt deliver(PublishedRun run, Target target, String... tables) throws IOException {
         try (Parcel parcel = new Parcel(run, List.of(tables), S3Store::shared, (_, _) -> {})) {
             return target.take(parcel);
         }

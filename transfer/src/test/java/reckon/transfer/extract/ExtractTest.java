@@ -19,7 +19,6 @@ import reckon.testing.LocalPostgres;
 import reckon.testing.Tool;
 import reckon.transfer.CuttingProxy;
 import reckon.transfer.Progress;
-import reckon.transfer.Queries;
 import reckon.transfer.Workbench;
 import reckon.transfer.place.Place;
 
@@ -176,13 +175,7 @@ class ExtractTest {
     private List<String> read(String expression, String table, String rest) throws IOException {
         try (Workbench bench = new Workbench(List.of(folder))) {
             String files = Sql.literal(folder + "/out/" + table + "/*.parquet");
-            return Queries.rows(
-                            bench.connection(),
-                            e -> {
-                                throw new AssertionError(e);
-                            },
-                            "SELECT " + expression + " FROM " + files + " " + rest)
-                    .stream()
+            return bench.rows("SELECT " + expression + " FROM " + files + " " + rest).stream()
                     .map(List::getFirst)
                     .toList();
         }

@@ -1,0 +1,50 @@
+# Delivering a run
+
+**The problem.** In a trial of 0.15.0 as a data engineer would use it, the glue into PostgreSQL was 14 lines, but exactly-once delivery and corrections became the user's code.
+Rewriting the rows into a lake took two commits, which lost the atomicity that Reckon is for.
+
+**The record lies in the target.** No target can join Reckon's commit. A record in the ledger would leave a gap between two commits, and be wrong after the target is restored from a backup.
+So each target commits its own record with the rows, and an attempt never asks what became of another: it reads the record.
+
+## PostgreSQL
+
+- **One advisory lock for each database,** under READ COMMITTED. The record's primary key alone would stop a second attempt of one run, but not two first deliveries that both create a table, nor a run that races its own
+  replacement. Deliveries of different runs therefore take turns, which has not been measured.
+- **A record for each table, in that table's schema.** One record table found by the search path would differ between two roles that reach the same target.
+- **Old rows are found by `run_key`.** Deleting by equal values would need the old run's files, which may be retired, and could take another night's equal row. The count must match the record.
+  The client follows `replaces` to its end, since a version in between may never have been delivered.
+- **Types are checked before COPY.** PostgreSQL rounds `numeric(p,s)` and `timestamp(p)`, drops a zone, and cuts the last spaces of a `varchar(n)` and anything beyond 63 bytes of a `name`, all silently. A staging table and a comparison there
+  would write every row twice; that was not built. `Fit` lists the allowed pairs, and DuckDB looks at each value only where the target keeps less.
+
+DuckDB writes CSV into a named pipe, and the driver's COPY takes it from there, so nothing rests on a disk. Ten million rows of six columns (615 MB as CSV) went into a table without an index of PostgreSQL 18 on loopback,
+alternately with psql from a ready CSV file. The machine had a load of over 100 on 32 cores. The times of `deliver` include its start and both checks of the bytes.
+
+| Round | psql's `\copy` | `deliver` | Ratio | Its processor time, and resident memory |
+|---|---|---|---|---|
+| 1 | 16.2 s | 16.1 s | 0.99 | 9.0 s, 384 MB |
+| 2 | 15.4 s | 18.2 s | 1.18 | 10.2 s, 384 MB |
+| 3 | 16.5 s | 18.2 s | 1.10 | 9.8 s, 384 MB |
+
+Both tables had the same sum of row hashes, and a repeat took 1.3 s. The server's one process sets the pace, and one transaction cannot use more, so binary COPY was not tried.
+
+## CSV
+
+DuckDB's `PARTITION_BY` names folders in its own way and may write several files for a value, and one query for each value reads the table that often. So each row gets its value in hexadecimal as a first field, and `SplitFiles`
+deals the stream out in one pass. The same ten million rows went into 41 files in 29.8 s and 837 MB, in one run under that load. A signed plain number is no formula, or every `-5` in a text column would be refused.
+[The place](extract.md#whole-or-absent) is that of an extract.
+
+## Iceberg
+
+- **The record is a table property.** A snapshot's summary expires. REST has no condition on a property, but every delivery also moves the main branch, even without rows, and the commit is on condition of that branch.
+- **The library's own commit is not used.** After a conflict it applies the same append to the newer state, which may hold this very run. Each attempt commits once, and then reads the records again.
+- **Nothing is deleted after a failure.** The HTTP client may repeat a request, so even a conflict can be the answer to one's own success.
+- **Partitions come from Iceberg's transforms,** which DuckDB calls for each row. In SQL they would be written twice, and buckets need Murmur3. That costs a Java call a row, and has not been timed.
+- **Types go by `Fit`,** through the type of PostgreSQL that has the same values.
+- **Old rows go as whole files,** which the bounds of `run_key` identify. After a compaction that is refused, since rewriting a lake's files means applying its delete files too.
+
+The tests use Iceberg's own REST servlet over its catalog in memory, and pyiceberg makes and reads the tables. That servlet checks all conditions of a transaction and then commits table by table, so the tests show that Reckon
+sends one request, and not that a given catalog is atomic.
+
+## A mistake
+
+The module's first version depended on a test jar outside the profile `with-tests`. Every test passed, but the launcher, which builds without tests, could not resolve it.

@@ -1,0 +1,219 @@
+package reckon.transfer.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reckon.transfer.deliver.OldRows.DELETE;
+import static reckon.transfer.deliver.OldRows.KEEP;
+import static reckon.transfer.deliver.Runs.deliver;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.ReckonException;
+import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+import reckon.transfer.deliver.OldRows;
+import reckon.transfer.deliver.PublishedRun;
+import reckon.transfer.deliver.Runs;
+import reckon.transfer.deliver.Target;
+
+class LakeTargetTest {
+    private static final String TWO_TABLES = """
+            for name in ("invoices", "lines"):
+                lake.create_table("billing." + name, pa.schema([("n", pa.int64()), ("run_key", pa.string())]))
+            """;
+    private static final String KEYS = """
+            for name in ("invoices", "lines"):
+                print(*sorted(table(name).scan().to_arrow()["run_key"].to_pylist()))
+            """;
+
+    @TempDir
+    Path folder;
+
+    @AutoClose
+    private LocalLake lake;
+
+    @BeforeEach
+    void start() throws Exception {
+        lake = new LocalLake("file://" + folder.resolve("lake"));
+    }
+
+    @Test
+    void rowsGetTheTablesTypesFieldIdsAndPartitions() throws IOException {
+        lake.python("""
+                t = lake.create_table("billing.t", pa.schema([
+                    ("gone", pa.int32()), ("id", pa.int64(), False), ("entity", pa.string()), ("seen", pa.timestamp("us", "UTC")),
+                    ("total", pa.decimal128(20, 3)), ("born", pa.date32()), ("at", pa.time64("us")), ("local", pa.timestamp("us")),
+                    ("paid", pa.bool_()), ("share", pa.float64()), ("raw", pa.binary()), ("other", pa.string())]))
+                t.update_schema().delete_column("gone").commit()
+                from pyiceberg.transforms import BucketTransform, DayTransform
+                t.update_spec().add_identity("entity").add_field("seen", DayTransform()).add_field("id", BucketTransform(4)).commit()
+                """);
+
+        deliver(Runs.of(folder, "mon", List.of(), "T", """
+                SELECT DATE '1969-12-31' + n::INT AS born, n::INT AS ID, ['', 'a/ö', NULL][n % 3 + 1] AS entity,
+                    TIMESTAMPTZ '1969-12-31 23:00:00+00' + to_hours(n) AS seen, (n * -1.25)::DECIMAL(9,2) AS total,
+                    TIME '01:02:03.000004' + to_minutes(n) AS "at", TIMESTAMP '2027-01-04' + to_microseconds(n) AS local,
+                    n < 5 AS paid, n / 4 AS share, '\\xFF'::BLOB AS raw
+                FROM range(60) t(n)"""), to(null));
+
+        assertThat(lake.python("""
+                t = table("t")
+                t.update_schema().rename_column("total", "amount").commit()
+                print(ascii("|".join(map(str, t.scan("id = 34").to_arrow().to_pylist()[0].values()))))
+                rows = t.scan().to_arrow().to_pylist()
+                print(len(rows), sum(row["amount"] for row in rows))
+                print(sum(len(t.scan(f"id = {n}").to_arrow()) for n in range(60)))
+                for wanted in ["entity = ''", "entity IS NULL", "seen < '1970-01-01T00:00:00+00:00'", "amount <= -72.500", "born = '1970-01-01'",
+                               "at > '02:00:03'", "local >= '2027-01-04T00:00:00.000059'", "paid = true"]:
+                    print(len(t.scan(wanted).to_arrow()), len(t.scan(wanted).plan_files()) < len(t.scan().plan_files()))
+                """))
+                .containsExactly(
+                        "\"34|a/\\xf6|1970-01-02 09:00:00+00:00|-42.500|1970-02-03|01:36:03.000004|2027-01-04 00:00:00.000034|False|8.5|b'\\\\xff'|None\"",
+                        "60 -2212.500",
+                        "60",
+                        "20 True",
+                        "20 True",
+                        "1 True",
+                        "2 True",
+                        "1 True",
+                        "2 True",
+                        "1 True",
+                        "5 True");
+    }
+
+    @Test
+    void whatDoesNotFitIsRefusedByName() throws IOException {
+        lake.python("""
+                t = lake.create_table("billing.t", pa.schema([("id", pa.int32(), False), ("total", pa.decimal128(9, 2)), ("day", pa.date32())]))
+                t.update_spec().add_identity("id").commit()
+                """);
+        Map.of(
+                        "SELECT 1 AS id, 1.235 AS total", "t.total has the value '1.235'",
+                        "SELECT 1 AS id, 1e0 AS total, 2 AS more",
+                                "t.total is DOUBLE, and the target's is decimal(9, 2)\n  t.more",
+                        "SELECT 3000000000 AS id", "3000000000",
+                        "SELECT NULL::INT AS id", "t.id has the value 'NULL'",
+                        "SELECT 1 AS id, DATE 'infinity' AS day", "t.day has the value 'infinity'",
+                        "SELECT 1.5 AS total", "id is required",
+                        "FROM range(1001) t(id)", "more than 1000 partitions")
+                .forEach((query, message) -> assertThatThrownBy(
+                                () -> deliver(Runs.of(folder, "mon", List.of(), "t", query), to(null)))
+                        .isInstanceOf(ReckonException.class)
+                        .hasMessageContaining(message));
+        assertThatThrownBy(() -> deliver(night("mon", 1), to(null))).hasMessageContaining("has no table invoices");
+        Map<String, String> wrongToken = new HashMap<>(lake.environment());
+        wrongToken.put("RECKON_CATALOG_LAKE_TOKEN", "hunter2");
+        assertThatThrownBy(() -> deliver(
+                        night("mon", 1), new LakeTarget("iceberg://lake/billing", wrongToken, S3Store::shared, null)))
+                .hasMessageContaining("Not authorized")
+                .hasMessageNotContaining("hunter2");
+
+        assertThat(lake.python("print(table('t').current_snapshot())")).containsExactly("None");
+    }
+
+    @Test
+    void aRunArrivesOnceDespiteRacesLostAnswersAndExpiry() throws IOException {
+        lake.python(TWO_TABLES);
+        PublishedRun monday = night("mon", 1);
+        PublishedRun tuesday = night("tue", 2);
+        PublishedRun wednesday = night("wed", 1);
+
+        // Another run overtakes the first commit, and another attempt of the same run the second.
+        lake.beforeCommits.add(() -> deliver(tuesday, to(null)));
+        lake.beforeCommits.add(() -> {});
+        lake.beforeCommits.add(() -> deliver(monday, to(null)));
+        assertThat(deliver(monday, to(null)).repeated()).isTrue();
+        lake.beforeCommits.add(() -> deliver(wednesday, to(null), "lines"));
+        assertThat(deliver(wednesday, to(null), "lines").repeated()).isTrue();
+
+        lake.losesAnswers = true;
+        assertThatThrownBy(() -> deliver(wednesday, to(null)))
+                .isInstanceOfSatisfying(
+                        ReckonException.class, e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.UNREACHABLE));
+        lake.losesAnswers = false;
+        assertThat(deliver(wednesday, to(null)).repeated()).isTrue();
+
+        assertThat(lake.python("""
+                import datetime
+                for name in ("invoices", "lines"):
+                    table(name).maintenance.expire_snapshots().older_than(datetime.datetime(3000, 1, 1)).commit()
+                    print(len(table(name).snapshots()))
+                """)).containsExactly("1", "1");
+        assertThat(deliver(monday, to(null)).repeated()).isTrue();
+        assertThat(lake.python(KEYS)).containsExactly("mon tue tue wed", "mon tue tue wed");
+    }
+
+    @Test
+    void aCatalogWithoutTransactionsTakesOneTableAtATime() throws IOException {
+        lake.python(TWO_TABLES);
+        PublishedRun run = night("mon", 1);
+        lake.hasTransactions = false;
+
+        assertThatThrownBy(() -> deliver(run, to(null))).hasMessageContaining("one at a time with --table");
+        deliver(run, to(null), "lines");
+
+        lake.hasTransactions = true;
+        assertThat(lake.python(KEYS)).containsExactly("", "mon");
+    }
+
+    @Test
+    void aReplacementDeclaresWhatBecomesOfTheOldRows() throws IOException {
+        lake.python(TWO_TABLES);
+        deliver(night("mon", 2), to(null));
+        deliver(night("tue", 1), to(null));
+        assertThatThrownBy(() -> deliver(night("mon-b", 0, "mon"), to(null))).hasMessageContaining("--old-rows");
+        deliver(night("mon-b", 0, "mon"), to(KEEP));
+        PublishedRun last = Runs.of(folder, "mon-d", List.of("mon-c", "mon-b", "mon"), "invoices", "SELECT 1 AS n");
+
+        assertThat(deliver(last, to(DELETE)).notes()).contains("Deleted 2 rows of run 'mon' from lake.billing.lines.");
+
+        assertThatThrownBy(() -> deliver(night("mon-c", 1, "mon-b", "mon"), to(DELETE)))
+                .hasMessageContaining("which replaces 'mon-c'");
+        assertThat(lake.python(KEYS + "t = table('invoices'); t.overwrite(t.scan().to_arrow().combine_chunks())"))
+                .containsExactly("mon-d tue", "tue");
+        assertThatThrownBy(() -> deliver(night("tue-b", 1, "tue"), to(DELETE)))
+                .hasMessageContaining("as after a compaction");
+    }
+
+    @Test
+    void aLakeOnAStoreIsWrittenThere() throws Exception {
+        S3Store store = LocalS3.shared().store();
+        S3Address bucket = LocalS3.shared().newBucket();
+        try (LocalLake remote = new LocalLake(bucket.resolve("lake").toString())) {
+            remote.python(TWO_TABLES);
+            for (String key : List.of("mon", "tue")) {
+                deliver(
+                        night(key, 1),
+                        new LakeTarget("iceberg://lake/billing", remote.environment(), () -> store, null));
+            }
+
+            Map<String, String> access =
+                    LocalS3.shared().environment(LocalS3.shared().endpoint());
+            assertThat(remote.python("""
+                    lake.properties.update({"s3.endpoint": "%s", "s3.access-key-id": "%s", "s3.secret-access-key": "%s", "s3.region": "us-east-1"})
+                    """.formatted(
+                                            access.get("AWS_ENDPOINT_URL_S3"),
+                                            access.get("AWS_ACCESS_KEY_ID"),
+                                            access.get("AWS_SECRET_ACCESS_KEY"))
+                            + KEYS))
+                    .containsExactly("mon tue", "mon tue");
+        }
+    }
+
+    private Target to(OldRows oldRows) {
+        return new LakeTarget("iceberg://lake/billing", lake.environment(), S3Store::shared, oldRows);
+    }
+
+    private PublishedRun night(String key, int rows, String... replaces) throws IOException {
+        String query = "FROM range(%d) t(n)".formatted(rows);
+        return Runs.of(folder, key, List.of(replaces), "invoices", query, "lines", query);
+    }
+}

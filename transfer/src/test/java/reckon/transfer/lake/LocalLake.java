@@ -1,0 +1,129 @@
+package reckon.transfer.lake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.rest.HTTPRequest;
+import org.apache.iceberg.rest.RESTCatalogAdapter;
+import org.apache.iceberg.rest.RESTCatalogServlet;
+import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
+import org.eclipse.jetty.ee10.servlet.ServletHolder;
+import org.eclipse.jetty.server.Server;
+import reckon.testing.Tool;
+
+/** Iceberg's own REST catalog on loopback, whose tables pyiceberg makes and reads. */
+public final class LocalLake implements AutoCloseable {
+    private static final String TOKEN = "lake-token";
+
+    /** One is run before each commit, for as long as there are any. */
+    final Queue<IORunnable> beforeCommits = new ConcurrentLinkedQueue<>();
+
+    volatile boolean losesAnswers;
+    volatile boolean hasTransactions = true;
+
+    private final Path python = Tool.READERS.require();
+    private final Server server = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+
+    public LocalLake(String warehouse) throws Exception {
+        InMemoryCatalog catalog = new InMemoryCatalog();
+        catalog.initialize("lake", Map.of("warehouse", warehouse));
+        ServletContextHandler context = new ServletContextHandler();
+        context.addServlet(new ServletHolder(new Servlet(new Adapter(catalog))), "/*");
+        server.setHandler(context);
+        server.start();
+    }
+
+    /** By which Reckon knows it as {@code lake}. */
+    public Map<String, String> environment() {
+        return Map.of("RECKON_CATALOG_LAKE_URI", server.getURI().toString(), "RECKON_CATALOG_LAKE_TOKEN", TOKEN);
+    }
+
+    /** What a script prints. It has {@code pa}, the {@code lake} with the namespace {@code billing}, and {@code table(name)}. */
+    public List<String> python(String script) throws IOException {
+        Process process = new ProcessBuilder(
+                        python.toString(), "-W", "ignore", "-c", """
+                        import pyarrow as pa
+                        from pyiceberg.catalog.rest import RestCatalog
+                        lake = RestCatalog("lake", uri="%s", token="%s")
+                        lake.create_namespace_if_not_exists("billing")
+                        def table(name): return lake.load_table("billing." + name)
+                        """.formatted(server.getURI(), TOKEN) + script)
+                .redirectErrorStream(true)
+                .start();
+        List<String> lines = process.inputReader(UTF_8).readAllLines();
+        assertThat(process.onExit().join().exitValue())
+                .as(String.join("\n", lines))
+                .isZero();
+        return lines;
+    }
+
+    @Override
+    public void close() throws Exception {
+        server.stop();
+    }
+
+    private final class Servlet extends RESTCatalogServlet {
+        Servlet(RESTCatalogAdapter adapter) {
+            super(adapter);
+        }
+
+        @Override
+        protected void service(HttpServletRequest request, HttpServletResponse response)
+                throws IOException, ServletException {
+            if (!("Bearer " + TOKEN).equals(request.getHeader("Authorization"))) {
+                response.setStatus(401);
+                return;
+            }
+            IORunnable first = request.getMethod().equals("POST") ? beforeCommits.poll() : null;
+            if (first != null) {
+                first.run();
+            }
+            super.service(request, response);
+        }
+    }
+
+    private final class Adapter extends RESTCatalogAdapter {
+        Adapter(InMemoryCatalog catalog) {
+            super(catalog);
+        }
+
+        @Override
+        protected <T extends RESTResponse> T execute(
+                HTTPRequest request,
+                Class<T> type,
+                Consumer<ErrorResponse> onError,
+                Consumer<Map<String, String>> onHeaders) {
+            T answer = super.execute(request, type, onError, onHeaders);
+            if (losesAnswers && request.method() == HTTPRequest.HTTPMethod.POST) {
+                onError.accept(ErrorResponse.builder()
+                        .responseCode(504)
+                        .withType("Timeout")
+                        .withMessage("no answer")
+                        .build());
+            }
+            return answer instanceof ConfigResponse && !hasTransactions
+                    ? type.cast(ConfigResponse.builder()
+                            .withEndpoints(List.of(Endpoint.V1_LOAD_TABLE, Endpoint.V1_UPDATE_TABLE))
+                            .build())
+                    : answer;
+        }
+    }
+}
