@@ -6,8 +6,8 @@ South took the index of North, which had skipped `south-*`, and billed its old n
 had argued that no rule can see this, since the request is one that North could send. That proof overlooked the run's key, which North's operator had declared to be South's.
 
 Meanwhile a later run had four ways to be excused: a pattern, mutual skips that made two indexes neighbours, a change that both pipelines had made together, and a kind of run that
-an earlier release had let pass. They took 378 lines in `GapJudge` and `Gaps`, and bred [one](bug-old-guess-excuses-new-nights.md) [second bill](bug-lost-adoption-beside-a-new-table.md)
-after [another](bug-pattern-of-adopted-nights-excuses-one.md). The search for neighbours also compared every index with every other, at each admission.
+an earlier release had let pass. They took 378 lines in `GapJudge` and `Gaps`, and bred [one](bugs/old-guess-excuses-new-nights.md) [second bill](bugs/lost-adoption-beside-a-new-table.md)
+after [another](bugs/pattern-of-adopted-nights-excuses-one.md). The search for neighbours also compared every index with every other, at each admission.
 
 ## The rule
 
@@ -35,7 +35,7 @@ These are the refusals in the lives that `NeighboursTest` had before the rule, e
 | Two regions of one template, through three common edits | 1 | 4 |
 | Three pipelines that join in turn, with series of their own, and all get one new table | 2 | 9 |
 
-A pattern now counts before the index's first night, which overturns the last paragraph of [an earlier entry](bug-advised-skip-stops-the-next-night.md), and takes its risk:
+A pattern now counts before the index's first night, which overturns the last paragraph of [an earlier entry](bugs/advised-skip-stops-the-next-night.md), and takes its risk:
 whoever skips `night-*`, runs the old file once more and begins the index under `fix-1` can bill that night again. The next `night-…` key is then refused for all those nights.
 A twin is still not seen if its key does not match the pattern, if it was skipped by key before this release, or if it comes before the index's first night.
 

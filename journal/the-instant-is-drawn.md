@@ -2,8 +2,8 @@
 
 ## The problem
 
-Three designs tried to tell a steady key of `now()` from an unsteady one: [two instants](bug-key-from-the-clock.md), [three](bug-clock-key-through-a-lambda.md), and
-[a proof by structure](bug-clock-key-between-the-instants.md). The last had 1,120 lines, followed DuckDB's plan column by column, and computed formulas at 12,342 instants.
+Three designs tried to tell a steady key of `now()` from an unsteady one: [two instants](bugs/key-from-the-clock.md), [three](bugs/clock-key-through-a-lambda.md), and
+[a proof by structure](bugs/clock-key-between-the-instants.md). The last had 1,120 lines, followed DuckDB's plan column by column, and computed formulas at 12,342 instants.
 It still billed twice for an age between two limits and for a unit that the input gave, and it accepted by design a key that changes every five minutes.
 `random()` had a check of its own, which missed a `FILTER`, a frame's bound, an `IN` subquery and a table function's arguments. This entry overturns those three.
 
