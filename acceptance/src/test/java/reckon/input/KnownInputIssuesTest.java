@@ -64,12 +64,9 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void aSubtotalWithoutALabelIsNoRecord() throws IOException {
+    void aSubtotalWithoutALabelIsARecordLikeAnyOtherWithGaps() throws IOException {
         write("a.csv", "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7");
-        int found = rows("a.csv");
-        ExpectedToFail.because(
-                "a record may have gaps, and happen to be a sum",
-                () -> assertThat(found).isEqualTo(8));
+        assertThat(rows("a.csv")).isEqualTo(9);
     }
 
     @Test
@@ -210,23 +207,19 @@ class KnownInputIssuesTest {
     void onlyAListShowsThatAnUnseenWriterHasStalled() throws IOException {
         write("a.csv", "id/1/");
         Source source = pin("a.csv");
-        Throwable unlisted = catchThrowable(() -> new Delivery(files(), List.of()).requireFinished(List.of(source)));
-        ExpectedToFail.because(
-                "the start of a CSV file is a valid file",
-                () -> assertThat(unlisted).isNotNull());
+        assertThatCode(() -> new Delivery(files(), List.of()).requireFinished(List.of(source))).doesNotThrowAnyException();
         assertRefused(source, new ExpectedFile("a.csv", 7L), "has 5 bytes instead of 7");
         assertRefused(source, new ExpectedFile("a.csv", null, DigestUtils.md5Hex("id\n1\n2\n")), "has the checksum");
     }
 
     @Test
-    void aWriterIsWatchedThoughItsClockIsAnHourBehind() throws IOException {
+    void aFileThatLooksAnHourOldIsNotWaitedFor() throws IOException {
         Path file = Files.setLastModifiedTime(
                 write("a.csv", "id/1/"), FileTime.from(Instant.now().minusSeconds(3_600)));
         List<String> watched = new ArrayList<>();
         new Delivery(files(), List.of())
                 .awaitWriters(List.of(pin(file.getFileName().toString())), watched::add);
-        ExpectedToFail.because(
-                "its file looks an hour old", () -> assertThat(watched).isNotEmpty());
+        assertThat(watched).isEmpty();
     }
 
     @Test
@@ -244,9 +237,7 @@ class KnownInputIssuesTest {
         ExpectedFile sent =
                 new ExpectedFile("a.parquet", Files.size(file), DigestUtils.sha256Hex(Files.readAllBytes(file)));
         Files.writeString(file, Files.readString(file, ISO_8859_1).replace("v500", "v501"), ISO_8859_1);
-        Throwable unlisted = catchThrowable(() -> rows("a.parquet"));
-        ExpectedToFail.because(
-                "the damaged file is a valid one", () -> assertThat(unlisted).isNotNull());
+        assertThat(rows("a.parquet")).isEqualTo(1000);
         assertRefused(pin("a.parquet"), sent, "a.parquet has the checksum");
     }
 
