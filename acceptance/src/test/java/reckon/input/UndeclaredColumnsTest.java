@@ -23,6 +23,7 @@ import reckon.acceptance.planner.InProcess;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
 import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
 import reckon.planner.driver.ReadFields;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
@@ -138,6 +139,14 @@ class UndeclaredColumnsTest {
     }
 
     @Test
+    void aSumThatDoesNotBindEndsWithTheLineToo() throws IOException {
+        column("a.csv", "12,50|9,25");
+        String line = adviceFor("CREATE TABLE t AS SELECT sum(v) FROM 'a.csv'");
+        assertThat(line).isEqualTo("types = {'v': 'DECIMAL(18,2)'}, decimal_separator = ','");
+        assertThat(valuesWith(line)).containsExactlyInAnyOrder("12.50", "9.25");
+    }
+
+    @Test
     void filesAreJudgedTogether() throws IOException {
         column("a.csv", "9|10");
         column("b.csv", "n/a");
@@ -226,8 +235,12 @@ class UndeclaredColumnsTest {
         try (LocalSite site = new LocalSite();
                 Catalog catalog = Catalog.shared(site, engine.input().toString(), "")) {
             catalog.input().recall(() -> earlierInput);
-            Pipeline bound =
-                    Binder.bind("a.sql", sql, new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
+            Pipeline bound;
+            try {
+                bound = Binder.bind("a.sql", sql, new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
+            } catch (ReckonException e) {
+                throw catalog.explain(e, sql);
+            }
             catalog.requireDeclared(bound, ReadFields.of(bound), sql);
             return bound;
         }

@@ -17,7 +17,6 @@ import reckon.input.Parallel;
 import reckon.input.delivery.Copies;
 import reckon.input.delivery.InputFiles;
 import reckon.input.folders.KeyFolders;
-import reckon.input.format.Guessed;
 import reckon.input.format.Layout;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
@@ -226,13 +225,10 @@ public final class Catalog implements AutoCloseable {
     /** The binder's failure, with its cause if that lies in the files. */
     public ReckonException explain(ReckonException failure, String sql) {
         synchronized (input) {
-            List<Guessed> guessed = all(FileSource.class).stream()
-                    .flatMap(files -> files
-                            .lastAdmitted()
-                            .flatMap(found -> found.settled().guessed())
-                            .stream())
+            List<FileSource.Admitted> admitted = all(FileSource.class).stream()
+                    .flatMap(files -> files.lastAdmitted().stream())
                     .toList();
-            return Hints.ofBinding(failure, sql, guessed);
+            return Hints.ofBinding(failure, sql, admitted);
         }
     }
 

@@ -10,10 +10,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.input.format.Guessed;
+import reckon.input.text.Content;
 import reckon.input.text.Guess;
 import reckon.plan.Pinning;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.Type;
+import reckon.plan.Lists;
 
 /** SQL sees only names and types, so for its errors this finds the cause in the files that they were guessed from. */
 public final class Hints {
@@ -49,13 +52,15 @@ public final class Hints {
                 .orElse(failure);
     }
 
-    static ReckonException ofBinding(ReckonException failure, String sql, Collection<Guessed> sources) {
+    static ReckonException ofBinding(ReckonException failure, String sql, List<FileSource.Admitted> admitted) {
+        List<Guessed> sources = admitted.stream().flatMap(found -> found.settled().guessed().stream()).toList();
         String message = String.valueOf(failure.getMessage());
         String hints = "";
         if (UNKNOWN_COLUMN.matcher(message).find()) {
             hints = sources.stream().limit(MAX_HINTS).map(Guessed::columns).collect(Collectors.joining(" "));
         } else if (message.contains("VARCHAR") && failure.kind() == ReckonException.Kind.USAGE) {
-            hints = textColumns(message, sql, sources);
+            String reasons = textColumns(message, sql, sources);
+            hints = reasons.isEmpty() ? "" : reasons + declarations(sql, admitted);
         }
         return hints.isEmpty() ? failure : with(failure, hints);
     }
@@ -80,9 +85,21 @@ public final class Hints {
                 .filter(column -> distance(column.getKey(), lines, line) < Integer.MAX_VALUE)
                 .limit(MAX_HINTS)
                 .map(column -> UndeclaredColumns.sentence(column.getKey(), column.getValue()))
-                .reduce(String::concat)
-                .map(reasons -> reasons + ADVICE)
-                .orElse("");
+                .collect(Collectors.joining());
+    }
+
+    /** For the texts that the pipeline mentions, and that hold values of another type. */
+    private static String declarations(String sql, List<FileSource.Admitted> admitted) {
+        List<String> lines = sql.lines().toList();
+        return admitted.stream()
+                .flatMap(found -> {
+                    List<Source.Field> mentioned = Lists.filter(
+                            found.undeclared().upTo(Content.VALUES, found.source().fields()),
+                            field -> field.type().equals(Type.VARCHAR) && distance(field.name(), lines, 0) < Integer.MAX_VALUE);
+                    return found.undeclared().adviceFor(found.source().spec(), mentioned).stream();
+                })
+                .reduce((one, other) -> one + "\n" + other)
+                .orElse(ADVICE);
     }
 
     private static int distance(String name, List<String> lines, int from) {

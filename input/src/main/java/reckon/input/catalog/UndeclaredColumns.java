@@ -23,6 +23,7 @@ import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;
 import reckon.plan.Lists;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 import reckon.sql.script.Fragment;
@@ -45,41 +46,52 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
         return header.or(() -> ofTypes(read, bills)).stream();
     }
 
-    /** Ends with the options to paste. */
     private Optional<String> ofTypes(Source read, boolean bills) {
-        List<String> facts = new ArrayList<>();
-        Advice advice = new Advice();
-        for (Source.Field field : read.fields()) {
-            Guess guess = keys.getOrDefault(
-                    field.name(),
-                    columns.map(files -> files.guesses().get(field.name())).orElse(null));
-            if (guess != null && (guess.content() == Content.NUMBERS || (bills && guess.content() == Content.VALUES))) {
-                facts.add(
-                        field.type().equals(Type.VARCHAR)
-                                ? sentence(field.name(), guess)
-                                : "The column %s is guessed to be a %s, since %s. "
-                                        .formatted(Sql.identifier(field.name()), field.type(), guess.fact()));
-                if (keys.containsKey(field.name())) {
-                    advice.addKey(field, guess);
-                } else {
-                    advice.addColumn(field, guess);
-                }
-            }
-        }
-        if (facts.isEmpty()) {
+        List<Source.Field> doubtful = upTo(bills ? Content.VALUES : Content.NUMBERS, read.fields());
+        String facts = doubtful.stream().limit(MAX_FACTS).map(this::factOf).collect(joining());
+        String reason = bills
+                ? "A pipeline that draws numbers or has a unique index must declare its fractions, flags and dates in other spellings. "
+                : "As text, 9 is more than 10. ";
+        return adviceFor(read.spec(), doubtful).map(advice -> facts + reason + advice);
+    }
+
+    /** Those that are at least so doubtful. */
+    List<Source.Field> upTo(Content least, List<Source.Field> fields) {
+        return Lists.filter(
+                fields,
+                field -> guessOf(field).filter(guess -> guess.content().compareTo(least) <= 0).isPresent());
+    }
+
+    private Optional<Guess> guessOf(Source.Field field) {
+        return Optional.ofNullable(keys.get(field.name()))
+                .or(() -> columns.map(files -> files.guesses().get(field.name())));
+    }
+
+    private String factOf(Source.Field field) {
+        Guess guess = guessOf(field).orElseThrow();
+        return field.type().equals(Type.VARCHAR)
+                ? sentence(field.name(), guess)
+                : "The column %s is guessed to be a %s, since %s. "
+                        .formatted(Sql.identifier(field.name()), field.type(), guess.fact());
+    }
+
+    /** Ends with the options to paste. */
+    Optional<String> adviceFor(SourceSpec spec, List<Source.Field> doubtful) {
+        if (doubtful.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(facts.stream().limit(MAX_FACTS).collect(joining())
-                + (bills
-                        ? "A pipeline that draws numbers or has a unique index must declare its fractions, flags and dates in other spellings. "
-                        : "As text, 9 is more than 10. ")
-                + "Declare each type, as VARCHAR if text is meant. "
+        Advice advice = new Advice();
+        for (Source.Field field : doubtful) {
+            if (keys.containsKey(field.name())) {
+                advice.addKey(field, guessOf(field).orElseThrow());
+            } else {
+                advice.addColumn(field, guessOf(field).orElseThrow());
+            }
+        }
+        return Optional.of("Declare each type, as VARCHAR if text is meant. "
                 + String.join("", Lists.distinct(advice.notes))
                 + "Give %s(%s) these options, in place of any of the same names:\n  %s"
-                        .formatted(
-                                read.spec().format().function(),
-                                Sql.commas(read.spec().globs(), Sql::literal),
-                                advice.line()));
+                        .formatted(spec.format().function(), Sql.commas(spec.globs(), Sql::literal), advice.line()));
     }
 
     /** @param fields all that the source has */
