@@ -207,7 +207,8 @@ class KnownInputIssuesTest {
     void onlyAListShowsThatAnUnseenWriterHasStalled() throws IOException {
         write("a.csv", "id/1/");
         Source source = pin("a.csv");
-        assertThatCode(() -> new Delivery(files(), List.of()).requireFinished(List.of(source))).doesNotThrowAnyException();
+        assertThatCode(() -> new Delivery(files(), List.of()).requireFinished(List.of(source)))
+                .doesNotThrowAnyException();
         assertRefused(source, new ExpectedFile("a.csv", 7L), "has 5 bytes instead of 7");
         assertRefused(source, new ExpectedFile("a.csv", null, DigestUtils.md5Hex("id\n1\n2\n")), "has the checksum");
     }

@@ -237,7 +237,8 @@ class UndeclaredColumnsTest {
             catalog.input().recall(() -> earlierInput);
             Pipeline bound;
             try {
-                bound = Binder.bind("a.sql", sql, new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
+                bound = Binder.bind(
+                        "a.sql", sql, new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
             } catch (ReckonException e) {
                 throw catalog.explain(e, sql);
             }

@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 import reckon.input.format.Guessed;
 import reckon.input.text.Content;
 import reckon.input.text.Guess;
+import reckon.plan.Lists;
 import reckon.plan.Pinning;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.plan.Lists;
 
 /** SQL sees only names and types, so for its errors this finds the cause in the files that they were guessed from. */
 public final class Hints {
@@ -53,7 +53,9 @@ public final class Hints {
     }
 
     static ReckonException ofBinding(ReckonException failure, String sql, List<FileSource.Admitted> admitted) {
-        List<Guessed> sources = admitted.stream().flatMap(found -> found.settled().guessed().stream()).toList();
+        List<Guessed> sources = admitted.stream()
+                .flatMap(found -> found.settled().guessed().stream())
+                .toList();
         String message = String.valueOf(failure.getMessage());
         String hints = "";
         if (UNKNOWN_COLUMN.matcher(message).find()) {
@@ -94,8 +96,10 @@ public final class Hints {
         return admitted.stream()
                 .flatMap(found -> {
                     List<Source.Field> mentioned = Lists.filter(
-                            found.undeclared().upTo(Content.VALUES, found.source().fields()),
-                            field -> field.type().equals(Type.VARCHAR) && distance(field.name(), lines, 0) < Integer.MAX_VALUE);
+                            found.undeclared()
+                                    .upTo(Content.VALUES, found.source().fields()),
+                            field -> field.type().equals(Type.VARCHAR)
+                                    && distance(field.name(), lines, 0) < Integer.MAX_VALUE);
                     return found.undeclared().adviceFor(found.source().spec(), mentioned).stream();
                 })
                 .reduce((one, other) -> one + "\n" + other)

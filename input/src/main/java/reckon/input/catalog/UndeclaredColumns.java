@@ -59,7 +59,9 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
     List<Source.Field> upTo(Content least, List<Source.Field> fields) {
         return Lists.filter(
                 fields,
-                field -> guessOf(field).filter(guess -> guess.content().compareTo(least) <= 0).isPresent());
+                field -> guessOf(field)
+                        .filter(guess -> guess.content().compareTo(least) <= 0)
+                        .isPresent());
     }
 
     private Optional<Guess> guessOf(Source.Field field) {
