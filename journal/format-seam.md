@@ -8,7 +8,7 @@ of strings with more than a dozen kinds of keys. Ten packages of `reckon.input` 
 
 Most of the 59 tests did not ask for Parquet or CSV. They asked whether a file has types of its own, whether it can be cut short unnoticed, or whether a scan fetches single columns.
 Those three questions became `Format.Shape`: columns, records or lines. What was left is behaviour, and became `FileFormat`, with five methods that a format must have and six defaults.
-Parquet is still named where it is meant: published tables, Iceberg's data files, the fingerprints of 0.1.0, and the reference run's short cut.
+Three comparisons with Parquet are left, where it is meant: published tables, the fingerprints of 0.1.0, and the reference run's short cut. Scans also ask for its reader for deletes and published checksums.
 
 The binder and the planner lie below the readers, yet must know a format's functions, endings and shape.
 
@@ -39,10 +39,15 @@ Only the plan of an open run holds these records. Input records, digests and man
 map for runs that are open during an upgrade, and would stay in the code for ever. So the plan's format was raised from 8 to 9, which uses the path that earlier upgrades took: a committed run is planned
 anew from its request, and an undecided one fails and is submitted again.
 
+This was tried once by hand on a local cluster, with a build of 0.15.0 that had published a numbered night and was running another pipeline. After the upgrade the open run failed with "submit it again", and its key
+could be used again. The published key repeated, a second key for its rows was refused by the index, and the next night was published.
+
 ## Packages and modules
 
 The circle was mostly records lying in their first user's package: `Layout`, `Origin`, `ReadOptions`, the surveys. Moving some 55 classes and five methods ended it.
 `storage` became `parquet`, `stores`, `formats`, `csv` and `input`, and keeps the warehouse, because the stored samples lie in its folder. `input` has `csv` only at run time, so the compiler holds the seam.
+
+The main source grew by about 1,100 lines, imports and comments included, and `Catalog` still has 331 lines and 22 public members. Nothing was timed.
 
 Two things are not as they should be. `stores` depends on `parquet`, for `ByteRange`, `RandomAccess` and one exception; the other direction would give the decoder all of the S3 client.
 And Parquet's `FileFormat` lies in `input`, since tables and published runs use more of it than the interface has.
