@@ -6,5 +6,5 @@
 - **Fix.** Planned SQL now loses every optimiser that written SQL does. Both lose the three that merge equal formulas, and the three that scan a source twice. The cost has not been measured.
 - **A wrong guess.** We expected `common_aggregate` to end it for aggregates, but the binder itself merges them, and the run and the reference agreed on the wrong day.
   Any constant spelling is folded again, so `NestedIntervals` refuses two such constants in a statement with aggregates. A test then showed a difference for windows too, so they count as well. `CASE` keeps them apart.
-- **What stays.** It finds lists, structs and maps that spell their intervals. A cast text is not seen, which a test shows, nor is a list of a macro's arguments.
+- **A second wrong guess.** We first looked for the constants in the text, and missed cast texts and a macro's arguments. Now the plan decides. Merged aggregates show there only as one that is used twice, so that is refused too, even if it was written so.
 - **Tests.** `MendsTest`.

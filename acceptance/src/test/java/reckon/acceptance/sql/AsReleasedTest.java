@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.sql.reference.ReferenceRun;
 
@@ -341,6 +340,7 @@ class AsReleasedTest {
                 CREATE MACRO named(c) AS TABLE SELECT median(d + c) AS m FROM v;
                 CREATE MACRO alone(c) AS (SELECT median(d + c) FROM v);
                 CREATE MACRO most(c) AS TABLE SELECT (SELECT max(i + c) FROM 't/*.parquet');
+                CREATE MACRO joined(c) AS TABLE SELECT concat_ws('x', c, [d]) FROM v;
                 CREATE MACRO "one more"(c) AS c + 1;
                 CREATE TABLE first AS FROM spread(), spread(0), (SELECT described() AS j);
                 SELECT CASE WHEN (SELECT count(*) FROM 't/*.parquet') = 0 THEN error('no input') END;
@@ -382,6 +382,7 @@ class AsReleasedTest {
                 "UNPIVOT (FROM middle(1)) ON COLUMNS(*)",
                 "FROM middle(1) UNION BY NAME SELECT 2 AS \"median((d + 1))\"",
                 "FROM most(1)",
+                "UNPIVOT (FROM joined(2)) ON COLUMNS(*)",
                 "WITH s AS (SELECT stddev(coalesce(*COLUMNS('x'))) FROM v) SELECT to_json(s) FROM s",
                 "SELECT to_json(s) FROM middle(1) s",
                 "SELECT s::VARCHAR AS t FROM middle(1) s",
@@ -393,15 +394,5 @@ class AsReleasedTest {
         assertThatThrownBy(() ->
                         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
                 .hasMessageContaining("give that column an alias");
-    }
-
-    @Test
-    void aJoinedTextWithAMacrosParameterKeepsItsName() {
-        List<String> rows = rows(engine.check("""
-                CREATE MACRO joined(c) AS TABLE SELECT concat_ws('x', c, [i]) FROM 't/*.parquet' WHERE i = 1;
-                CREATE TABLE result AS SELECT name FROM (UNPIVOT (FROM joined(2)) ON COLUMNS(*))""", InProcess.OPTIONS));
-        ExpectedToFail.because(
-                "its rewrite calls no function of Reckon's, and so is not refused",
-                () -> assertThat(rows.getFirst()).doesNotContain("CAST"));
     }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -293,6 +294,9 @@ class ExactCentsTest {
             | round(round(gross - gross / 1.2, 2) * measured * 1e2, 3), round(price / 8e-1, 2), typeof(round(price::FLOAT / share::FLOAT, 2)), round(1::FLOAT / (3 + nought)::FLOAT, 9) | 1.005,77.48,FLOAT,0.33333334
             | round(CASE WHEN 2.1 / (rate + 0.1) > 7 THEN 1 ELSE 2 END * price), round(if(NOT gross - gross / 1.2 = 0.005, 1, 2) / 4, 1) | 124,0.5
             | round(CASE WHEN nought = 0 THEN gross - gross / 1.2 WHEN nought = 1 THEN error('never') ELSE word::INT / 2 END, 2) | 0.01
+            | round(if(price / share < 9 ^ 2, 1, 2)), round(if(price / share < 32 << 2, 1, 2)) | 1,1
+            | round(if(2.1 / (rate + 0.1) BETWEEN 1 AND 7, 1, 2)), round(if(2.1 / (rate + 0.1) IN (7, 9), 1, 2)), round(if(7 NOT IN (2.1 / (rate + 0.1), unknown), 1, 2)), round(if(price / 2 NOT BETWEEN unknown AND 7, 1, 2)) | 1,1,2,1
+            | round(if(price / share = q, 1, 2)), round(if(price / share BETWEEN 1 AND q, 1, 2)), round(if(price / share IN (SELECT q FROM quotient), 1, 2)) FROM one, quotient | 1,1,1
             | round(price / nought, 2), floor(-price / nought), ceil(nought / nought), round(1 / (price / nought)), TRY_CAST(price / nought AS INT) | Infinity,-Infinity,NaN,0.0,null
             | round(price / unknown, 2), round(price / 3, unknown), round(coalesce(price / nullif(nought / 2, 0), 1 / 8), 2), round(price / 2 // nought) | null,null,0.13,null
             | TRY_CAST(price / gross AS DECIMAL(4, 2)), TRY((price / gross)::TINYINT), (5 / (2 + nought))::INT, (0.7 / rate)::INT | null,null,2,4
@@ -313,6 +317,22 @@ class ExactCentsTest {
                     .as(output.toString())
                     .containsExactly(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "round(CASE gross - gross / 1.2 WHEN 0.005 THEN 0.01 ELSE 0 END, 2) FROM one",
+                "round(gross - gross // 1.2, 2) FROM one",
+                "([gross - gross / 1.2]::DECIMAL(9, 2)[])[1] FROM one",
+                "round(gross - gross / 1.2, 2) FROM one, (SELECT round(gross - gross / 1.2, 2) r FROM (SELECT 1::FLOAT gross))"
+            })
+    void aRareSpellingIsExact(String query) {
+        String sql = "CREATE VIEW one AS FROM 'one/*.parquet'; CREATE TABLE result AS SELECT " + query;
+        List<String> rows = RunningCluster.rows(
+                "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
+        ExpectedToFail.because(
+                "it is computed in DOUBLEs", () -> assertThat(rows).containsExactly("0.01"));
     }
 
     @ParameterizedTest

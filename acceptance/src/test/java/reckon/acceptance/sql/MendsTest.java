@@ -19,7 +19,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -265,9 +264,11 @@ class MendsTest {
         assertThatThrownBy(() -> engine.plan(pipeline("", called), InProcess.OPTIONS))
                 .hasMessageContaining("with CASE");
         String cast = query.formatted("('[1 month]'::INTERVAL[])[id]", "('[30 days]'::INTERVAL[])[id]");
-        String ofTexts = rows(engine.run(pipeline("", cast), InProcess.OPTIONS));
-        ExpectedToFail.because(
-                "both get the first one's list", () -> assertThat(ofTexts).isEqualTo("1,3"));
+        assertThatThrownBy(() -> engine.plan(pipeline("", cast), InProcess.OPTIONS))
+                .hasMessageContaining("with CASE");
+        String passed = "CREATE MACRO listed(i) AS [i];"
+                + pipeline("", query.formatted("listed(INTERVAL 1 MONTH)[id]", "listed(INTERVAL 30 DAY)[id]"));
+        assertThatThrownBy(() -> engine.plan(passed, InProcess.OPTIONS)).hasMessageContaining("with CASE");
         String windows =
                 query.replace("%s))", "%s) OVER ())").formatted("[INTERVAL 1 MONTH][id]", "[INTERVAL 30 DAY][id]");
         assertThatThrownBy(() -> engine.plan(pipeline("", windows), InProcess.OPTIONS))

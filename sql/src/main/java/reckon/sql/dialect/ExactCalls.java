@@ -111,7 +111,10 @@ final class ExactCalls {
             right++;
         }
         int end = endOfSide(sql, right);
-        if (first == sign || sign == right || right == end) {
+        if (first < sign && sign == right) {
+            return membership(sql, first, sign);
+        }
+        if (first == sign || right == end || isOperator(sql.at(end))) {
             return Optional.empty();
         }
         String operator = sql.slice(sign, right).text();
@@ -120,6 +123,49 @@ final class ExactCalls {
                 .filter(_ -> chooses(key))
                 .map(sides -> new Fragment.Edit(
                         first, end - 1, " " + call(ExactFunctions.DOUBLE, sides, key) + " " + operator + " 0"));
+    }
+
+    /** BETWEEN and IN become the comparisons that they stand for, if one of those is rewritten. */
+    private Optional<Fragment.Edit> membership(Fragment sql, int first, int sign) {
+        int word = sql.at(sign).is("not") ? sign + 1 : sign;
+        Fragment value = sql.slice(first, sign);
+        int end;
+        String spelt;
+        if (sql.at(word).is("between")) {
+            int and = endOfSide(sql, word + 1);
+            if (!sql.at(and).is("and")) {
+                return Optional.empty();
+            }
+            end = endOfSide(sql, and + 1);
+            spelt = "(%1$s >= %2$s AND %1$s <= %3$s)"
+                    .formatted(
+                            value.text(),
+                            sql.slice(word + 1, and).text(),
+                            sql.slice(and + 1, end).text());
+        } else if (sql.at(word).is("in")
+                && sql.at(word + 1).is("(")
+                && sql.at(word + 2).nesting() == 0
+                && !Formula.endsArithmetic(sql, word + 2)) {
+            end = sql.closing(word + 1) + 1;
+            spelt = sql.items(word + 1).stream()
+                    .map(item -> value.text() + " = (" + item.text() + ")")
+                    .collect(Collectors.joining(" OR ", "(", ")"));
+        } else {
+            return Optional.empty();
+        }
+        if (!value.isRepeatable() || isOperator(sql.at(end))) {
+            return Optional.empty();
+        }
+        Fragment comparisons = Fragment.of(spelt);
+        return Optional.of(edits(comparisons, 0, comparisons.size(), comparisons.size()))
+                .filter(edits -> !edits.isEmpty())
+                .map(edits -> new Fragment.Edit(
+                        first, end - 1, (word > sign ? " (NOT " : " (") + comparisons.text(edits) + ")"));
+    }
+
+    /** One such as {@code ^} or {@code <<} takes its operand out of the side before it. */
+    private static boolean isOperator(Token token) {
+        return token.kind() == Token.Kind.SYMBOL && token.nesting() == 0 && !token.is(",");
     }
 
     private static int endOfSide(Fragment sql, int first) {

@@ -87,7 +87,7 @@ public final class Mends {
         Definition statement = written;
         List<JsonNode> nodes = Nodes.all(writtenPlan);
         List<Definition> called = calledBy(statement, macros);
-        NestedIntervals.refuseTwins(textsOf(statement, called), nodes, session);
+        NestedIntervals.refuseTwins(nodes);
         for (Mend mend : mends) {
             Query query = new Query(statement, textsOf(statement, called), planner);
             if (mend.mayBeIn(query) && (mend.isAmong(nodes) || mend.hidesIn(query))) {

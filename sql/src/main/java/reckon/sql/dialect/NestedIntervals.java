@@ -1,17 +1,11 @@
 package reckon.sql.dialect;
 
-import java.util.HashMap;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Token;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,60 +13,73 @@ import tools.jackson.databind.JsonNode;
  * or groups that differ only so, and no switch or other spelling keeps them apart. So the statement is refused.
  *
  * <pre>max(day + [INTERVAL 1 MONTH][n]), max(day + [INTERVAL 30 DAY][n])</pre>
+ *
+ * <p>The plan decides, since it has the constants however they were spelt. Two aggregates are one already there, and show
+ * only as one that is used twice.
  */
 final class NestedIntervals {
-    private static final Set<String> MAKERS =
-            Set.of("list_value", "list_pack", "array_value", "struct_pack", "row", "map");
+    private static final String AGGREGATE = "LOGICAL_AGGREGATE_AND_GROUP_BY";
+    private static final String PROJECTION = "LOGICAL_PROJECTION";
 
     private NestedIntervals() {}
 
-    /** @param texts of a statement, and of the macros that it calls */
-    static void refuseTwins(List<Fragment> texts, List<JsonNode> plan, Session session) {
-        List<String> constants = texts.stream()
-                .flatMap(NestedIntervals::nestedValuesIn)
-                .filter(part -> part.tokens().stream()
-                        .anyMatch(token -> token.is("interval") || token.name().startsWith("to_")))
-                .map(Fragment::text)
-                .distinct()
-                .toList();
-        if (constants.size() < 2
-                || plan.stream()
-                        .noneMatch(node -> Nodes.type(node).matches("LOGICAL_(AGGREGATE_AND_GROUP_BY|WINDOW)"))) {
+    static void refuseTwins(List<JsonNode> plan) {
+        List<JsonNode> constants = constantsAmong(plan);
+        if (constants.isEmpty()
+                || plan.stream().map(Nodes::type).noneMatch(type -> type.matches(AGGREGATE + "|LOGICAL_WINDOW"))) {
             return;
         }
-        Map<String, String> byMeaning = new HashMap<>();
-        for (Value value : constants.stream()
-                .flatMap(text -> valueOf(text, session).stream())
-                .toList()) {
-            String earlier = byMeaning.computeIfAbsent(value.meaning(), _ -> value.text());
-            if (!earlier.equals(value.text())) {
-                throw new Refusal("in a statement with aggregates or windows, DuckDB would take " + value.text()
-                        + " for " + earlier + "; choose between the intervals with CASE");
-            }
+        if (constants.stream().map(NestedIntervals::meaning).distinct().count() < constants.size()
+                || plan.stream().anyMatch(node -> Nodes.type(node).equals(PROJECTION) && mayHaveMerged(node))) {
+            throw new Refusal(
+                    "in a statement with aggregates or windows, DuckDB may take a constant list, struct or map"
+                            + " of intervals for another, as [INTERVAL 30 DAY] for [INTERVAL 1 MONTH]; choose between the"
+                            + " intervals with CASE");
         }
     }
 
-    private static Stream<Fragment> nestedValuesIn(Fragment sql) {
-        return IntStream.range(0, sql.size())
-                .filter(index -> sql.at(index).nesting() > 0 && (!sql.at(index).is("(") || isMaker(sql.at(index - 1))))
-                .mapToObj(index -> sql.slice(isMaker(sql.at(index - 1)) ? index - 1 : index, sql.closing(index) + 1));
+    private static List<JsonNode> constantsAmong(List<JsonNode> nodes) {
+        return nodes.stream()
+                .filter(node -> Nodes.type(node).equals("VALUE_CONSTANT"))
+                .map(node -> node.path("value"))
+                .filter(value -> value.path("value").has("children")
+                        && value.path("type").findValuesAsString("id").contains("INTERVAL"))
+                .distinct()
+                .toList();
     }
 
-    private static boolean isMaker(Token token) {
-        return MAKERS.contains(token.name());
+    /** Whether it and the operators between it and its aggregates use one with such a constant twice. */
+    private static boolean mayHaveMerged(JsonNode projection) {
+        List<JsonNode> uses = new ArrayList<>();
+        JsonNode operator = projection;
+        do {
+            uses.addAll(Nodes.all(operator.path("expressions")));
+            operator = Nodes.child(operator, 0);
+        } while (!Nodes.type(operator).matches(AGGREGATE + "|" + PROJECTION + "|"));
+        List<JsonNode> aggregates = Nodes.list(operator, "expressions");
+        int groups = operator.path("groups").size();
+        List<Integer> used = uses.stream()
+                .filter(use -> Nodes.type(use).equals("BOUND_REF"))
+                .map(use -> use.path("index").asInt(0) - groups)
+                .filter(index -> index >= 0 && index < aggregates.size())
+                .filter(index ->
+                        !constantsAmong(Nodes.all(aggregates.get(index))).isEmpty())
+                .toList();
+        return Nodes.type(operator).equals(AGGREGATE)
+                && used.stream().distinct().count() < used.size();
     }
 
-    /** @param meaning the same for values that compare as equal */
-    private record Value(String meaning, String text) {}
-
-    /** Empty if it is no constant. */
-    private static Optional<Value> valueOf(String formula, Session session) {
-        try {
-            return Optional.of(new Value(
-                    String.valueOf(session.evaluate("typeof(%1$s) || hash(%1$s)".formatted(formula))),
-                    String.valueOf(session.evaluate(formula))));
-        } catch (Refusal _) {
-            return Optional.empty();
+    /** The same for values that compare as equal. */
+    private static Object meaning(JsonNode value) {
+        if (value.isValueNode()) {
+            return value;
         }
+        if (value.isEmpty() || value.has("months") || value.has("days") || value.has("micros")) {
+            long days = 30 * value.path("months").asLong(0) + value.path("days").asLong(0);
+            return BigInteger.valueOf(days)
+                    .multiply(BigInteger.valueOf(86_400_000_000L))
+                    .add(BigInteger.valueOf(value.path("micros").asLong(0)));
+        }
+        return Lists.map(value.valueStream().toList(), NestedIntervals::meaning);
     }
 }

@@ -46,6 +46,7 @@ public final class ReleasedCalls {
 
     /** Each branch must bind for a value of any type. */
     private static final List<String> OF_UNITS = List.of(
+            "CREATE MACRO \"released text\"(x) AS CAST(x AS VARCHAR)",
             """
             CREATE MACRO "exact units"(x) AS CASE WHEN %s THEN CAST(CAST(x AS DECIMAL(38, 18)) \
             * CAST('1' || repeat('0', %s) AS DECIMAL(19, 0))  AS DECIMAL(38, 0)) END""".formatted(NARROW.formatted("x", ""), SCALE.formatted("x")),
@@ -298,13 +299,13 @@ public final class ReleasedCalls {
         return new Fragment.Edit(first, last, text(Fragment.of(plain), choice));
     }
 
-    /** 1.5 takes a list's text, and 2.0 its elements. */
+    /** 1.5 takes a list's text, and 2.0 its elements. The macro shows {@code GeneratedNames} that this is a rewrite. */
     private Fragment.Edit joinedTexts(Fragment sql, int call, Choice choice) {
         String arguments = Sql.commas(sql.items(call + 1), item -> {
             boolean unpacks = item.at(0).is("*") || item.callAt(0).equals("unpack");
             return unpacks
-                    ? "UNPACK(CAST(" + item.slice(1, item.size()).text() + " AS VARCHAR))"
-                    : "CAST(" + text(item, choice) + " AS VARCHAR)";
+                    ? "UNPACK(\"released text\"(" + item.slice(1, item.size()).text() + "))"
+                    : "\"released text\"(" + text(item, choice) + ")";
         });
         return new Fragment.Edit(call, sql.closing(call + 1), "concat_ws(" + arguments + ")");
     }
