@@ -84,7 +84,7 @@ These are bytes a row for the 17 columns of the 99,943 rows that pass, of 2 mill
 | **`Pages.encode` of 0.15.0** | **27.8** | **27.7** | **27.8** |
 | With LZ4; with zstd | 27.7; 27.8 | 27.4; 27.1 | 27.3; 26.5 |
 
-Pages win, need no compression, and keep every type exactly. This night has only 999 customers, which flatters dictionaries. Its units span many depots, which hurts all encodings a little.
+Pages win, need no compression, and keep every type exactly. This night has only 999 customers, which flatters dictionaries. Its units span many depots, which probably hurts every encoding a little.
 The night of 200 million [took 30.6](pages.md), so the sums below use 31. Long free text was not tried.
 
 ## Blocks and results
@@ -102,7 +102,7 @@ But a task with a result and no holder already exists, and `Lineage` runs it onl
 The leader asks for a task's blocks when the measured seconds behind them are twenty times those of storing them. Stored rows count as cheap, so the main job's first exchange is not stored twice.
 A run that fails or gives way stores what its unfinished tasks would read, within a bounded time, before `Scheduler.end` frees it.
 
-**The 39 of 40 need a cut.** `StageCutter` can put a small table's scan, aggregate, numbering and write into one stage, which has no name. So the planner puts a forward edge before the first numbering, write or choice
+**If one of 40 tables fails, sparing the other 39 needs a cut.** `StageCutter` can put a small table's scan, aggregate, numbering and write into one stage, which has no name. So the planner puts a forward edge before the first numbering, write or choice
 wherever few bytes cross it. It must not ask its estimate of time, which was 88 ms for a task of 4.7 s. Costly work in a stage that writes many bytes is still done again.
 
 **Equal stages do not come by themselves.** Tasks depend on slots, samples, revisions and now on stored rows, which the failed run itself has added. So its notes keep the cluster's shape, the counts of its revisions, and for each source's version
@@ -169,7 +169,7 @@ It has 30 billion events in 86,400 files, of which a scan needs 45 bytes an even
 | Stored rows | 46 GB, or 3.4% of a scan |
 | Bytes of preparation and close | 1.07 times one run, where 1.15 is allowed |
 | Bundles, one a worker each quarter of an hour | 1,536 of 30 MB, read with about 8,000 requests |
-| Indexes, at 64 bytes an entry | 5.5 MB a night for facts, and as much for each piece a file |
+| Indexes, at 64 bytes an entry | 5.5 MB a night for facts, and that times a file's pieces for rows |
 | The plan in the ledger, at [26 bytes a file](admission.md) | 2.2 MB, and under 0.1 MB of hints |
 | Fetching stored rows and the late 1% | 16 s and 5 s |
 | The first exchange, if the links and not the store set the 180 MB/s | 15 s more |
