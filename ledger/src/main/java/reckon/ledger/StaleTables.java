@@ -22,8 +22,9 @@ import reckon.plan.TableOutline;
  * The tables that were computed from a table which has since been replaced, or is stale itself. Nothing stores that: it
  * follows from the runs' {@link Provenance}s, in one pass, and never changes.
  *
- * <p>A correction has the place of the run that it corrects, and a table is outdated only by those in earlier places.
- * Otherwise the repair of one night would outdate the repair of the night before, which saw it through its wildcard.
+ * <p>A correction has the place of the run that it corrects. If runs in later places have read that one, only earlier
+ * places outdate it. Otherwise the repair of one night would outdate the repair of the night before, which saw it through
+ * its wildcard.
  */
 public final class StaleTables {
     /**
@@ -38,14 +39,26 @@ public final class StaleTables {
 
     private record Table(String key, String name) {}
 
+    /** @param isBuiltOn whether it corrects a run that one in a later place has read */
+    private record Reader(Run run, Run place, boolean isBuiltOn) {
+        boolean heeds(Outdated table) {
+            return isBuiltOn ? comesBefore(table.place, place) : !table.place.equals(place);
+        }
+
+        /** It is repaired after all that it heeds. */
+        Run rank() {
+            return isBuiltOn ? place : run;
+        }
+    }
+
     private final PublishedRuns runs;
     private final Map<String, PublishedPath> paths = new HashMap<>();
 
     /** By the table's name. */
     private final Map<String, List<Outdated>> outdated = new HashMap<>();
 
-    /** Of the runs that stand and have their files, by key, in the order of their places. */
-    private final Map<String, List<Outdated>> stale = new LinkedHashMap<>();
+    /** Of the runs that stand and have their files, by key, in the order in which to replace them. */
+    private final SequencedMap<String, List<Outdated>> stale = new LinkedHashMap<>();
 
     StaleTables(PublishedRuns runs) {
         this.runs = runs;
@@ -58,9 +71,17 @@ public final class StaleTables {
                 .forEach(own -> own.accepted()
                         .forEach((key, tables) ->
                                 tables.forEach(table -> accepted.merge(new Table(key, table), own.seen(), Math::max))));
-        runs.all().stream()
-                .sorted(Comparator.comparing(this::placeOf, PublishedRuns.IN_TURNS))
-                .forEach(run -> judge(run, accepted));
+        List<Reader> readers = runs.all().stream()
+                .map(run -> readerOf(run, provenanceOf(run).seen()))
+                .sorted(Comparator.<Reader>comparingLong(reader -> turnOf(reader.run))
+                        .thenComparing(Reader::place, PublishedRuns.IN_TURNS))
+                .toList();
+        readers.forEach(reader -> judge(reader, accepted));
+        readers.stream()
+                .sorted(Comparator.comparing(Reader::rank, PublishedRuns.IN_TURNS))
+                .map(reader -> reader.run.key())
+                .filter(stale::containsKey)
+                .forEach(key -> stale.putLast(key, stale.get(key)));
     }
 
     /** The run's stale tables, sorted. None once it is replaced or retired. */
@@ -82,15 +103,15 @@ public final class StaleTables {
      * By their runs' keys, the stale tables that a run would read if it started now, and those that keep these from being
      * replaced. They are in the order in which to replace them.
      */
-    Map<String, List<String>> inTheWayOf(Run reader) {
+    Map<String, List<String>> inTheWayOf(Run run) {
         SequencedMap<String, List<String>> found = new LinkedHashMap<>();
-        Run place = placeOf(reader);
-        List<Reading> own = provenanceOf(reader).readings();
+        Reader reader = readerOf(run, Long.MAX_VALUE);
+        List<Reading> own = provenanceOf(run).readings();
         List<Reading> ofRepairs = new ArrayList<>();
         for (List<Outdated> tables : List.copyOf(stale.values()).reversed()) {
             List<Outdated> read = Lists.filter(
                     tables,
-                    table -> own.stream().anyMatch(reading -> minds(reader, place, reading, table))
+                    table -> own.stream().anyMatch(reading -> minds(reader, reading, table))
                             || ofRepairs.reversed().stream().anyMatch(reading -> reads(reading, table)));
             if (!read.isEmpty()) {
                 found.put(read.getFirst().run.key(), Lists.map(read, Outdated::table));
@@ -101,24 +122,25 @@ public final class StaleTables {
     }
 
     /** A correction cannot keep the later nights out of its wildcard. */
-    private boolean minds(Run reader, Run place, Reading reading, Outdated table) {
+    private boolean minds(Reader reader, Reading reading, Outdated table) {
         return reads(reading, table)
-                && (reader.profile().replaces() == null
-                        || comesBefore(table.place, place)
-                        || (!table.place.equals(place) && pathOf(reading).singlesOut(table.run.key())));
+                && (reader.heeds(table)
+                        || (!table.place.equals(reader.place) && pathOf(reading).singlesOut(table.run.key())));
     }
 
     /** Whether a correction has outdated anything that a run reads since that run started. */
     boolean hasOvertaken(Run running) {
         Provenance own = provenanceOf(running);
-        return own.readings().stream().anyMatch(reading -> outdatedSince(running, reading, own.seen()) > 0);
+        Reader reader = readerOf(running, own.seen());
+        return own.readings().stream().anyMatch(reading -> outdatedSince(reader, reading, own.seen()) > 0);
     }
 
-    private void judge(Run run, Map<Table, Long> accepted) {
+    private void judge(Reader reader, Map<Table, Long> accepted) {
+        Run run = reader.run;
         Provenance own = provenanceOf(run);
         SortedMap<String, Long> since = new TreeMap<>();
         for (Reading reading : own.readings()) {
-            long turn = outdatedSince(run, reading, own.seen());
+            long turn = outdatedSince(reader, reading, own.seen());
             if (turn > 0) {
                 reading.tables().forEach(table -> since.merge(table, turn, Math::max));
             }
@@ -132,7 +154,7 @@ public final class StaleTables {
         }
         long until = replacement.map(StaleTables::turnOf).orElse(Long.MAX_VALUE);
         since.forEach((name, turn) -> {
-            Outdated table = new Outdated(run, name, placeOf(run), turn, until, standing);
+            Outdated table = new Outdated(run, name, reader.place, turn, until, standing);
             outdated.computeIfAbsent(name, _ -> new ArrayList<>()).add(table);
             if (replacement.isEmpty()
                     && run.retention() == Retention.KEPT
@@ -143,9 +165,7 @@ public final class StaleTables {
     }
 
     /** The turn of the latest correction that has outdated a table which was read, or 0. What was so before was meant. */
-    private long outdatedSince(Run reader, Reading reading, long seen) {
-        Run place = placeOf(reader);
-        boolean corrects = reader.profile().replaces() != null;
+    private long outdatedSince(Reader reader, Reading reading, long seen) {
         long latest = seen;
         for (Map.Entry<String, List<Outdated>> named : outdated.entrySet()) {
             if (pathOf(reading).mayMatchTable(named.getKey())) {
@@ -153,7 +173,7 @@ public final class StaleTables {
                     if (table.since > latest
                             && turnOf(table.run) <= seen
                             && seen < table.until
-                            && (!corrects || comesBefore(table.place, place))
+                            && reader.heeds(table)
                             && reads(reading, table)) {
                         latest = table.since;
                     }
@@ -200,6 +220,18 @@ public final class StaleTables {
     /** One parsing costs more than many matches. */
     private synchronized PublishedPath pathOf(Reading reading) {
         return paths.computeIfAbsent(reading.path(), PublishedPath::new);
+    }
+
+    private Reader readerOf(Run run, long seen) {
+        Run place = placeOf(run);
+        boolean isBuiltOn = runs.lineFrom(run.profile().replaces()).stream()
+                .limit(1)
+                .anyMatch(replaced -> runs.all().stream()
+                        .filter(later -> turnOf(later) <= seen && comesBefore(place, later))
+                        .filter(later -> comesBefore(place, placeOf(later)))
+                        .flatMap(later -> provenanceOf(later).readings().stream())
+                        .anyMatch(reading -> runs.wouldShow(replaced, pathOf(reading))));
+        return new Reader(run, place, isBuiltOn);
     }
 
     private Run placeOf(Run run) {

@@ -74,8 +74,46 @@ class StaleTablesTest {
     }
 
     @Test
+    void correctedRollUpFollowsTheNightsThatCameAfterTheFirst() {
+        nights(2);
+        ledger.publish("sum", report(BALANCES));
+        ledger.publish("night-3", night(null));
+        ledger.publish("night-4", night(null));
+        ledger.publish("sum-b", profile("sum", Waivers.NONE, "sum", BALANCES));
+        ledger.publish("night-3-b", night("night-3"));
+
+        assertThat(staleKeys()).containsExactly("night-4", "sum-b");
+        assertThat(refusalOf("sum-c", profile("sum-b", Waivers.NONE, "sum", BALANCES)))
+                .contains("night-4");
+        ledger.publish("night-4-b", night("night-4"));
+        ledger.publish("sum-d", profile("sum-b", Waivers.NONE, "sum", BALANCES));
+        assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
+    void twoPipelinesThatReadEachOtherAreRepairedInOrder() {
+        String sums = "sum-*/sum/*.parquet";
+        for (int n = 1; n <= 3; n++) {
+            ledger.publish("night-" + n, profile(null, Waivers.NONE, "balance", sums));
+            ledger.publish("sum-" + n, report(BALANCES));
+        }
+        ledger.publish("night-1-b", profile("night-1", Waivers.NONE, "balance", sums));
+
+        assertThat(staleKeys()).containsExactly("sum-1", "night-2", "sum-2", "night-3", "sum-3");
+        for (String key : staleKeys()) {
+            ledger.publish(
+                    key + "-b",
+                    key.startsWith("sum")
+                            ? profile(key, Waivers.NONE, "sum", BALANCES)
+                            : profile(key, Waivers.NONE, "balance", sums));
+        }
+        assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
     void correctionMayNotNameALaterStaleNight() {
         ledger.publish("sum", report(balanceOf("night-1")));
+        ledger.publish("year", report("sum/sum/*.parquet"));
         nights(3);
         ledger.publish("night-2-b", night("night-2"));
 

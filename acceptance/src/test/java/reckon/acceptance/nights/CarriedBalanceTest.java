@@ -12,6 +12,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import tools.jackson.databind.JsonNode;
@@ -31,6 +32,8 @@ class CarriedBalanceTest {
             SELECT night, (amount + coalesce((SELECT arg_max(balance, night) FROM history), 0))::DECIMAL(18, 2) AS balance
             FROM $own_moves;
             """;
+    private static final String ROLL_UP =
+            "CREATE TABLE $own_sum AS SELECT sum(amount) AS total FROM 'published/$own-night-*/$own_moves/*.parquet'";
 
     private Office office;
 
@@ -76,6 +79,30 @@ class CarriedBalanceTest {
                 "early",
                 "CREATE TABLE $own_sum AS FROM 'published/$own-night-*/$own_balance/*.parquet' WHERE night <= 2");
         assertThat(madeStale(correct("night-2-c", "night-2-b", 9))).contains(key("of-9"));
+    }
+
+    @Test
+    void aCorrectedRollUpGoesStaleWithANightThatCameAfterTheFirst() {
+        nights(1);
+        office.publish("sum", ROLL_UP);
+        balanceAfter(2);
+        office.publish("sum-b", ROLL_UP, "replaces", key("sum"));
+
+        assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("sum-b"));
+    }
+
+    @Test
+    void soDoesOneThatALaterRunHadRead() {
+        nights(1);
+        office.publish("sum", ROLL_UP);
+        office.publish("year", "CREATE TABLE $own_year AS FROM 'published/$own-sum*/$own_sum/*.parquet'");
+        balanceAfter(2);
+        office.publish("sum-b", ROLL_UP, "replaces", key("sum"));
+        List<String> stale = madeStale(correct("night-2-b", "night-2", 2));
+
+        ExpectedToFail.because(
+                "it is taken for a link of a chain, which no later night outdates",
+                () -> assertThat(stale).contains(key("sum-b")));
     }
 
     @Test
