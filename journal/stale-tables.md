@@ -55,7 +55,7 @@ The repair of night 3 sees nights 4 and 5 through its wildcard. If their repairs
 first run, and only earlier places outdate it. That also makes one pass in the order of places enough.
 
 The price is that a roll-up which is corrected with `--replaces` does not follow nights that came after the first roll-up. Sparing only the later runs that descend from the replaced one would close that.
-But two corrections can then outdate each other, and it takes a second pass for each. The manual states the limit.
+But two corrections can then outdate each other, and it takes a second pass for each. The limit was [narrowed later](checks-of-numbers-in-0.16.0.md#the-corrected-roll-up) to a roll-up that another run has read.
 
 ## Nights of earlier releases
 
