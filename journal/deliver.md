@@ -38,13 +38,16 @@ deals the stream out in one pass. The same ten million rows went into 41 files i
 - **The record is a table property.** A snapshot's summary expires. REST has no condition on a property, but every delivery also moves the main branch, even without rows, and the commit is on condition of that branch.
 - **The library's own commit is not used.** After a conflict it applies the same append to the newer state, which may hold this very run. Each attempt commits once, and then reads the records again.
 - **Nothing is deleted after a failure.** The HTTP client may repeat a request, so even a conflict can be the answer to one's own success.
-- **Partitions come from Iceberg's transforms,** which DuckDB calls for each row. In SQL they would be written twice, and buckets need Murmur3. That costs a Java call a row, and has not been timed.
+- **Partitions come from Iceberg's transforms,** which DuckDB calls for each row. In SQL they would be written twice, and buckets need Murmur3. With that Java call for each row, three million rows of three columns took 5.6 s into 40 partitions and 15.5 s into 900, with one file each, in single runs under load.
 - **Types go by `Fit`,** through the type of PostgreSQL that has the same values.
 - **Old rows go as whole files,** which the bounds of `run_key` identify. After a compaction that is refused, since rewriting a lake's files means applying its delete files too.
 
 The tests use Iceberg's own REST servlet over its catalog in memory, and pyiceberg makes and reads the tables. That servlet checks all conditions of a transaction and then commits table by table, so the tests show that Reckon
-sends one request, and not that a given catalog is atomic.
+sends one request, and not that a given catalog is atomic. Once, outside the tests, Spark 4.1 also read a table in buckets and days with decimals of 4, 12 and 20 digits, and gave Python's sums.
 
-## A mistake
+## Mistakes
 
 The module's first version depended on a test jar outside the profile `with-tests`. Every test passed, but the launcher, which builds without tests, could not resolve it.
+
+The test of two deliveries at once hung in its fourth repetition, while other test processes shared its temporary folder: one delivery had ended early. The second `OwnedFolder` of a process tried the first one's lock,
+and closing that channel gave the lock up, so any other process could sweep the folder. `/proc/locks` confirmed the lost lock; the delivery's own error was not captured. A process now passes over its own folders.

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class OwnedFolder {
     private static final String LOCK = "owner.lock";
 
+    /** In the names of this process's folders. It never tries their locks, since closing any channel of a file gives up its lock. */
+    private static final String PROCESS = UUID.randomUUID().toString();
+
+    private static final AtomicLong MADE = new AtomicLong();
+
     public final Path path;
     private final Path parent;
     private final String prefix;
@@ -30,7 +36,7 @@ public final class OwnedFolder {
     public OwnedFolder(Path parent, String prefix) {
         this.parent = parent;
         this.prefix = prefix;
-        path = parent.resolve(prefix + UUID.randomUUID());
+        path = parent.resolve(prefix + PROCESS + "-" + MADE.incrementAndGet());
     }
 
     /** To be called before each use, since a cleaner of temporary folders may have removed it. */
@@ -58,9 +64,10 @@ public final class OwnedFolder {
 
     public void sweep() {
         entriesOf(parent)
-                .filter(other -> other.getName().startsWith(prefix))
+                .filter(other ->
+                        other.getName().startsWith(prefix) && !other.getName().contains(PROCESS))
                 .map(File::toPath)
-                .filter(other -> !other.equals(path) && isAbandoned(other))
+                .filter(OwnedFolder::isAbandoned)
                 .forEach(OwnedFolder::delete);
     }
 

@@ -3,9 +3,12 @@ package reckon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class OwnedFolderTest {
@@ -27,5 +30,18 @@ class OwnedFolderTest {
         assertThat(living.path).isNotEmptyDirectory();
         assertThat(input).isNotEmptyDirectory();
         assertThat(justMade).exists();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aSweepKeepsTheLocksOfItsOwnProcess(@TempDir Path temporary) throws IOException {
+        OwnedFolder living = new OwnedFolder(temporary, "own-");
+        living.make();
+
+        new OwnedFolder(temporary, "own-").make();
+
+        Object inode = Files.getAttribute(living.path.resolve("owner.lock"), "unix:ino");
+        assertThat(Files.readString(Path.of("/proc/locks"))).contains(":" + inode + " ");
+        Reference.reachabilityFence(living);
     }
 }
