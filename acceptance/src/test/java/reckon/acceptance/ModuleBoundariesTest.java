@@ -3,12 +3,16 @@ package reckon.acceptance;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchRule;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import reckon.acceptance.circle.egg.Egg;
+import reckon.acceptance.circle.hen.Hen;
 import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
@@ -17,6 +21,8 @@ class ModuleBoundariesTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("reckon");
+    private static final ArchRule NO_CYCLES =
+            slices().matching("reckon.(**)").should().beFreeOfCycles();
     private static final String[] PURE = {
         "reckon.planner..",
         "reckon.schedule..",
@@ -28,7 +34,17 @@ class ModuleBoundariesTest {
 
     @Test
     void packagesHaveNoCycles() {
+        NO_CYCLES.check(PRODUCT);
+        // Two families can need each other through different members.
         slices().matching("reckon.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void aCycleBetweenTwoSubPackagesIsFound() {
+        JavaClasses planted = new ClassFileImporter().importClasses(Hen.class, Egg.class);
+
+        assertThatThrownBy(() -> NO_CYCLES.check(planted))
+                .hasMessageContainingAll("Cycle detected", "acceptance.circle.hen", "acceptance.circle.egg");
     }
 
     @Test

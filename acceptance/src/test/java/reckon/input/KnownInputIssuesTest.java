@@ -46,10 +46,10 @@ import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.database.Databases;
 
 /** Input that only a declaration can settle, or that is refused without need. In the texts of files a slash is a line feed. */
 class KnownInputIssuesTest {

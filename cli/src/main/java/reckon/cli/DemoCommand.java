@@ -23,8 +23,8 @@ import reckon.local.TemporaryCluster;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory.Waivers;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import tools.jackson.databind.JsonNode;
 
 @Command(

@@ -45,12 +45,12 @@ import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.night.InputRecord;
 import reckon.planner.driver.ReadFields;
-import reckon.sql.Databases;
+import reckon.sql.Limits;
 import reckon.sql.Sql;
 import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
+import reckon.sql.database.Databases;
 import reckon.sql.reference.ReferenceRun;
-import reckon.sql.script.Limits;
 import reckon.task.SourceCopy;
 
 /**

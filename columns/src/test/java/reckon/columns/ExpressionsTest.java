@@ -28,10 +28,10 @@ import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.database.Databases;
 
 /** Seeded expressions, typed by the real binder. Wherever Java gives a value, DuckDB must give the same and no error. */
 class ExpressionsTest {

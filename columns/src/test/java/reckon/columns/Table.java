@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Rel;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import reckon.sql.write.SqlWriter;
 
 /** Seeded random rows, which DuckDB can be given too. The first column is the row's position. */

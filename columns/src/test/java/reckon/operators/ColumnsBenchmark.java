@@ -37,8 +37,8 @@ import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** Times this module beside DuckDB, on one thread. The argument is a Parquet file of the settlement job's events. */
 final class ColumnsBenchmark {

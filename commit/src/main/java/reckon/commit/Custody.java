@@ -14,13 +14,13 @@ import reckon.commit.Later.Done;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 

@@ -9,9 +9,9 @@ import reckon.commit.Later.Done;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Receipt;
 
 /** What admission and an operator's commands need of the warehouse. Each fails by name unless it is in step. */
 public final class Errands {

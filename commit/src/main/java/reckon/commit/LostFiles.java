@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Remake;
-import reckon.plan.Receipt;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.published.Receipt;
 
 /**
  * A committed run whose staged files are gone. The leader has it made again, and after a failed try looks and tries less

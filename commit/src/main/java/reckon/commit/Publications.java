@@ -12,11 +12,11 @@ import reckon.commit.Later.Done;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.raft.Outcome;
 
 /**

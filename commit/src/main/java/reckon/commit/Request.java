@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.commit.Later.Done;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 

@@ -13,9 +13,9 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.ledger.Token;
 import reckon.plan.Lists;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.WarehouseMark;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 

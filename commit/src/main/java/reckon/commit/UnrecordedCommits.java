@@ -9,9 +9,9 @@ import java.util.Set;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 

@@ -37,12 +37,12 @@ import reckon.input.store.OpenFile;
 import reckon.input.store.ReadHash;
 import reckon.input.store.Store;
 import reckon.parquet.Footer;
+import reckon.plan.FileRead;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
-import reckon.plan.night.FileRead;
 import reckon.plan.night.InputRecord;
-import reckon.plan.night.Scanned;
 
 class ChangingFilesTest extends InputFixture {
     @ParameterizedTest

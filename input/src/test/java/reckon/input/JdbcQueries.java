@@ -23,8 +23,8 @@ import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** DuckDB's results as vectors, through JDBC and so through none of the code under test. */
 public final class JdbcQueries implements Queries, AutoCloseable {

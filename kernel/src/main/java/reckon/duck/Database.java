@@ -14,7 +14,8 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.plan.Type;
-import reckon.sql.Databases;
+import reckon.sql.builtin.Replacements;
+import reckon.sql.database.Databases;
 
 /**
  * One confined, in-memory DuckDB without threads of its own. One thread at a time uses it, and closes the queries that
@@ -50,7 +51,7 @@ public final class Database implements Queries, AutoCloseable {
             try {
                 InputFunction.register(database.typeConnection, database.types, arena);
                 StatisticFunctions.register(database.typeConnection, database.types, arena);
-                Databases.replaceBuiltIns(database.typeConnection);
+                Replacements.register(database.typeConnection);
                 settings.confinement().forEach(sql -> database.execute(sql, List.of()));
                 return database;
             } catch (RuntimeException e) {

@@ -16,8 +16,8 @@ import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.apart.ChildJvm;
+import reckon.sql.database.Databases;
 
 /**
  * Runs one query in a process of its own, which DuckDB may end without harm to the worker. The process asks for its

@@ -18,7 +18,7 @@ import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
-import reckon.sql.lower.LongLists;
+import reckon.sql.write.LongLists;
 
 /**
  * Lets DuckDB compute expressions for a stream. Only the columns that they read go in and only their values come out,

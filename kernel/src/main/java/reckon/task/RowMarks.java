@@ -17,7 +17,7 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /**
  * Answers {@code (a, b) IN (subquery)}, and an IN with a condition. DuckDB compares each row that has a NULL with all of the

@@ -17,7 +17,7 @@ import reckon.duck.Input;
 import reckon.duck.QueryProcess;
 import reckon.input.scan.Scanner;
 import reckon.plan.Type;
-import reckon.sql.Databases;
+import reckon.sql.database.Databases;
 
 /**
  * What the tasks that run one after another in a slot share: a scratch folder and a DuckDB. A confined database cannot

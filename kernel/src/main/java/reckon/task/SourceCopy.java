@@ -11,9 +11,9 @@ import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.Type;
-import reckon.sql.Databases;
-import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
+import reckon.sql.write.PublishedTypes;
 
 /** Writes what scans read of one file to a Parquet file, so that DuckDB can be given the rows that a run would get. */
 public final class SourceCopy {

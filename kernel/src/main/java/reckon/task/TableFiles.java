@@ -29,9 +29,9 @@ import reckon.plan.StagePlan;
 import reckon.plan.Trials;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
-import reckon.sql.Databases;
-import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
+import reckon.sql.write.PublishedTypes;
 import reckon.warehouse.Staging;
 
 /** Writes the Parquet files of output tables. They are closed, but not synced. */

@@ -11,7 +11,7 @@ import reckon.plan.RunSettings;
 import reckon.plan.Source;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
-import reckon.sql.Databases;
+import reckon.sql.database.Databases;
 
 /** One round of the warm-up: writes {@link WarmUpRows}, runs a few {@link WarmUpPlan}s over them, and leaves nothing. */
 final class WarmUp {

@@ -16,7 +16,7 @@ import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
-import reckon.sql.Databases;
+import reckon.sql.database.Databases;
 
 class CrossingTest {
     private static final int ROWS = 5000;

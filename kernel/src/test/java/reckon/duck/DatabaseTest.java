@@ -28,8 +28,8 @@ import reckon.columns.Vector;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 class DatabaseTest {
     private static final List<Type> NUMBER = List.of(Type.BIGINT);

@@ -20,7 +20,7 @@ import reckon.columns.Vectors;
 import reckon.plan.Lists;
 import reckon.plan.Statistic;
 import reckon.plan.Type;
-import reckon.sql.Databases;
+import reckon.sql.database.Databases;
 
 class StatisticFunctionsTest {
     private static Database database;

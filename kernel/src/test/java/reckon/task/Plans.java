@@ -20,8 +20,8 @@ import reckon.plan.RunSettings;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import reckon.sql.write.SqlWriter;
 
 /** Builds small stage plans by hand, and reads rows as DuckDB prints them. */

@@ -16,8 +16,8 @@ import reckon.output.ParquetWriter;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import reckon.sql.write.SqlWriter;
 
 /** Our files must hold the schema, the rows and the ranges of those that DuckDB writes. */

@@ -6,9 +6,9 @@ import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.Trials;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 
 /** The rules by which a submission becomes a run. */
 final class Admissions {

@@ -15,13 +15,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /**
  * The ledger's contents. {@link LedgerState} holds the rules by which they change. The rules call the mutators on the

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Publication;
 import reckon.plan.WarehouseMark;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
 
 /**
  * What the log holds: one effect of a command that the leader has judged. The names of these records and of their

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
-import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** A request to change the ledger. The log holds only what the leader makes of it. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

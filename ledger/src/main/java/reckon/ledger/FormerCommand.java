@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Receipt;
-import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.night.Night;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** An entry of stored formats 1 and 2, which logged a {@link Command} and not its outcome. Never change these. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

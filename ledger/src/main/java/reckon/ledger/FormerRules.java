@@ -9,10 +9,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.FormerLog.Entry;
 import reckon.ledger.Run.State;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /**
  * What releases 0.1.0 to 0.4.0 did with each entry. Like the other {@code Former} classes it is frozen, and must not call

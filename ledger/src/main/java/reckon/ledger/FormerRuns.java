@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Run.State;
 import reckon.plan.PublishedPath;
-import reckon.plan.RunProfile;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 
 /** How runs bore on each other in releases 0.1.0 to 0.4.0, where those agree. It is frozen. */
 record FormerRuns(Book book) {

@@ -8,10 +8,10 @@ import java.util.TreeMap;
 import reckon.ledger.FormerLog.Entry;
 import reckon.ledger.FormerVerdicts.Verdict;
 import reckon.ledger.Run.State;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.night.Night;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /**
  * What releases 0.1.0 to 0.4.0 did with a run's steps. It is frozen. It needs no rule for turns, since a leader executed

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Receipt;
 import reckon.plan.night.Night;
+import reckon.plan.published.Receipt;
 
 /**
  * Judges a commit as releases 0.3.0 and 0.4.0 did, for when nothing else shows its outcome. Today's records drop fields

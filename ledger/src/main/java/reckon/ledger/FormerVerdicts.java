@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import reckon.ledger.FormerLog.Entry;
-import reckon.plan.Receipt.Numbers;
 import reckon.plan.ReckonException;
 import reckon.plan.night.Night;
+import reckon.plan.published.Receipt.Numbers;
 
 /**
  * Whether a commit in a log of stored format 2 was refused as a second bill. Releases 0.3.0 and 0.4.0 judged that

@@ -11,9 +11,9 @@ import java.util.TreeSet;
 import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 
 /**
  * Judges the runs without claims for one submission. A pattern of keys is a pipeline's name: its skip covers that

@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.RunProfile;
 
 /**
  * The runs that look like an index's own, and have no claims in it. One common table name or series refuses a pipeline.

@@ -8,12 +8,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.RunProfile;
 
 /**
  * Bills once, as far as the ledger can tell without the workers. A run is judged at its admission, when its turn comes,

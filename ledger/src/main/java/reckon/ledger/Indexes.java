@@ -16,14 +16,14 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 
 /** The unique indexes at one moment: what the committed runs claimed, as amended since. It never changes. */
 public final class Indexes {

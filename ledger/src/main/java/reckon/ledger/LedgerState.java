@@ -8,10 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /**
  * The rules. Only the leader applies them, to a {@link Draft}, so they can change from one release to the next. It is for

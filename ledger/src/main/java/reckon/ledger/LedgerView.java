@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.plan.Priority;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /** Reads of the ledger as of the last applied entry. What they return never changes. */
 public interface LedgerView {

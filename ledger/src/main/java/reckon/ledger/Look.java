@@ -7,9 +7,9 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexUse;
+import reckon.plan.published.RunProfile;
 
 /**
  * What can be seen of a pipeline from outside.

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
+import reckon.plan.published.RunProfile;
 
 /**
  * Claims that were adopted for a first try at an index say nothing of the table to which the index has moved since. Once

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.RunProfile;
 
 /** What {@code published/} shows at one moment. It never changes. */
 public final class PublishedRuns {

@@ -8,7 +8,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
-import reckon.plan.RunProfile;
+import reckon.plan.published.RunProfile;
 
 /** What a run must be to take another's place. {@link IndexRules} has what concerns its keys. */
 public final class Replacements {

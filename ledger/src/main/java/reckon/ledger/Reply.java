@@ -1,7 +1,7 @@
 package reckon.ledger;
 
 import java.util.List;
-import reckon.plan.RunProfile;
+import reckon.plan.published.RunProfile;
 
 /** The ledger's answer to a command. */
 public sealed interface Reply {

@@ -9,11 +9,11 @@ import java.util.SortedMap;
 import java.util.stream.Collectors;
 import reckon.plan.Priority;
 import reckon.plan.PublishedPath;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /**
  * The small record that the ledger keeps of a key's latest run. It is a stored format.

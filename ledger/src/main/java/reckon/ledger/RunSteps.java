@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Violation;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** The rules for a run between its admission and its end. */
 final class RunSteps {

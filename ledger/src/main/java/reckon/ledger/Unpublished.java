@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
-import reckon.plan.Publication;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.published.Publication;
+import reckon.plan.published.RunProfile;
 
 /**
  * The rules for a run between its commit and its visibility. If its files are lost it is made again with the same

@@ -12,16 +12,16 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.Type;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.RunProfile;
 
 /**
  * Two pipelines with shared names bill the same days, and are edited between nights. Their operator adopts or skips

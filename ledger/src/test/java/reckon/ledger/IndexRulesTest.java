@@ -10,11 +10,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Run.State;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.Type;
 import reckon.plan.WarehouseMark;
@@ -23,7 +22,8 @@ import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 class IndexRulesTest {
     private static final Waivers AGAIN = new Waivers(false, true);

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Run.State;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
-import reckon.plan.Receipt.Numbers;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.Receipt.Numbers;
 
 class LedgerStateTest {
     private static final List<OutputFile> FILES = List.of(new OutputFile("invoices", "/staged/a.parquet", 3, 100));

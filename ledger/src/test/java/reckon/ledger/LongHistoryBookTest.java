@@ -11,16 +11,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.Type;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** A book carries its answers from one run to the next. Its twin is read from a snapshot, and works them all out anew. */
 class LongHistoryBookTest {

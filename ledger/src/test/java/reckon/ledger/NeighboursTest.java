@@ -11,14 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
-import reckon.plan.RunProfile;
 import reckon.plan.Type;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.RunProfile;
 
 /** Pipelines with common names live side by side. Their operator pastes the last command of each refusal. */
 class NeighboursTest {

@@ -22,9 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
 import reckon.plan.RunFate;
-import reckon.plan.RunProfile;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.plan.published.RunProfile;
 
 /** Who goes first, who goes side by side, and trials, which take no turn. */
 class PrioritiesTest {

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 class PublishedRunsTest {
     private static final String LINES = "*/lines/*.parquet";

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import reckon.plan.Receipt;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Receipt;
 
 class ReplicaTest {
     private static final Path FORMAT_1 = Path.of("src/test/resources/format-1");

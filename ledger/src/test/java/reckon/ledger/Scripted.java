@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import reckon.plan.Receipt;
-import reckon.plan.RunProfile;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** A ledger that is restored from its snapshot before every entry, so that no rule rests on one leader's memory. */
 final class Scripted {

@@ -11,12 +11,12 @@ import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Provenance;
 import reckon.plan.Reading;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 class StaleTablesTest {
     private static final String BALANCES = "night-*/balance/*.parquet";

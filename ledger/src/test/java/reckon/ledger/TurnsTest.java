@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import reckon.plan.RunProfile;
+import reckon.plan.published.RunProfile;
 
 class TurnsTest {
     private static final RunProfile NIGHT = writes("billed", "*/billed/*.parquet");

@@ -16,14 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
-import reckon.plan.RunProfile;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.RunProfile;
 
 /** The place of a run without a plan among runs of other priorities. */
 class UnplannedTurnsTest {

@@ -11,10 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.published.Receipt;
 
 class UnpublishedTest {
     private final Scripted ledger = new Scripted("id");

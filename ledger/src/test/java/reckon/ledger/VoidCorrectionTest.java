@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import reckon.plan.RunProfile;
+import reckon.plan.KeyColumn;
 import reckon.plan.Type;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.RunProfile;
 
 /** A pipeline gets its first index while a correction, which is not visible yet, hides a night without claims. */
 class VoidCorrectionTest {

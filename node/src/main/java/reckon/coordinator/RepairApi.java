@@ -17,9 +17,9 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.net.Address;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.raft.Member;
 
 /**

@@ -9,8 +9,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.apache.commons.io.IOUtils;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** A pipeline of many steps and its input, on which idle nodes warm up. */
 public final class MadeUpJob {

@@ -25,8 +25,8 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** Takes the samples of one pipeline's sources, and lends them DuckDB for what Java cannot compute. Thread-safe. */
 public final class SampleTables implements AutoCloseable {

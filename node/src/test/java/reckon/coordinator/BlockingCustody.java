@@ -7,10 +7,10 @@ import reckon.commit.RecordedNumbers;
 import reckon.commit.Recovery;
 import reckon.commit.Survey;
 import reckon.coordinator.commit.Publisher;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /** Takes the steps of a {@link Custody} one at a time, on a real ledger and warehouse. */
 public record BlockingCustody(Publisher publisher) {

@@ -18,9 +18,9 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Proposal;
 import reckon.ledger.Replica;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 

@@ -18,14 +18,14 @@ import reckon.coordinator.commit.Publisher;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
-import reckon.plan.RunProfile;
+import reckon.plan.KeyColumn;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.Publication;
+import reckon.plan.published.RunProfile;
 import reckon.warehouse.Warehouse;
 
 /** A run that is made again writes its claims again. Whatever befalls the ledger, those of the visible rows count. */

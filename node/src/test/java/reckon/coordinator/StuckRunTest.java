@@ -16,10 +16,10 @@ import reckon.coordinator.commit.Publisher;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.RunProfile;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.plan.published.Publication;
+import reckon.plan.published.RunProfile;
 
 /** A committed run that has lost its files holds up only the runs that depend on it, in a folder and on S3. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -15,8 +15,8 @@ import reckon.coordinator.commit.Publisher;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Publication;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 

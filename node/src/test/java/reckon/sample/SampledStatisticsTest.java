@@ -26,8 +26,8 @@ import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.planner.estimate.Estimator;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** Estimates for a table of a billion rows, of which only eight stretches of 2,048 exist. */
 class SampledStatisticsTest {

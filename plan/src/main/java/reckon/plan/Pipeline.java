@@ -1,7 +1,6 @@
 package reckon.plan;
 
 import java.util.List;
-import reckon.plan.index.UniqueIndex;
 
 /**
  * A bound pipeline. A step reads only earlier steps.

@@ -2,7 +2,6 @@ package reckon.plan;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.night.Scanned;
 
 /**
  * What one finished attempt made.

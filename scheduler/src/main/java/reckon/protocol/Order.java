@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.night.FileRead;
+import reckon.plan.FileRead;
 import reckon.plan.revise.Inheritance;
 
 /** From the leader to a worker. A run is named by its id and execution together. */

@@ -3,8 +3,8 @@ package reckon.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.FileRead;
 import reckon.plan.ReckonException;
-import reckon.plan.night.FileRead;
 
 /** From a worker to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.night.FileRead;
+import reckon.plan.FileRead;
 import reckon.protocol.Result;
 import reckon.schedule.policy.Cost;
 import reckon.schedule.policy.StageTimes;

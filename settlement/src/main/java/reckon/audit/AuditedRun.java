@@ -15,8 +15,8 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.plan.Json;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Warehouse;
 import tools.jackson.core.JacksonException;
 

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.plan.Installation;
 import reckon.plan.ReckonException;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** A shard's DuckDB, with a private folder that ends with it. */
 final class Database implements AutoCloseable {

@@ -14,8 +14,8 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Receipt;
 import reckon.sql.Sql;
 
 /**

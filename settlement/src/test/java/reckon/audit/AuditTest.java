@@ -30,9 +30,9 @@ import reckon.example.Night;
 import reckon.example.NightWriter;
 import reckon.example.NightWriter.Format;
 import reckon.example.Settlement;
-import reckon.plan.Receipt.Numbers;
-import reckon.sql.Databases;
+import reckon.plan.published.Receipt.Numbers;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import reckon.sql.reference.ReferenceRun;
 
 class AuditTest {

@@ -14,11 +14,11 @@ import reckon.ledger.Command;
 import reckon.ledger.Item;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.Stage;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.Trials;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Logbook;
 
 /** Checks each change of the ledger and of the warehouse against the promises. */

@@ -3,11 +3,11 @@ package reckon.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import reckon.exchange.Job;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
-import reckon.plan.night.FileRead;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
 

@@ -11,9 +11,9 @@ import reckon.commit.Request;
 import reckon.ledger.Run;
 import reckon.ledger.Terms;
 import reckon.plan.Lists;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
+import reckon.plan.published.Receipt;
 
 /** Runs pass a committed one that cannot be made again, while the store fails, leaders die and ledgers are lost. */
 class PassedRunTest {

@@ -12,8 +12,8 @@ import reckon.commit.Standing;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Publication;
 
 /**
  * A faulty warehouse, an operator, and blows that fall between the steps of a commit. They have numbers of their own, so

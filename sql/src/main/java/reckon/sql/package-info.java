@@ -1,2 +1,2 @@
-/** SQL in and out: binds a pipeline file into a plan, writes plans back as SQL, and runs the reference. */
+/** SQL in and out. Here are the quoting, limits and refusals that all its layers share; docs/code.md lists the layers. */
 package reckon.sql;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import reckon.plan.index.UniqueIndex;
+import reckon.plan.UniqueIndex;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 

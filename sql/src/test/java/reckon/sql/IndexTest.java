@@ -13,21 +13,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.KeyColumn;
 import reckon.plan.Pinning;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
+import reckon.plan.UniqueIndex;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.IndexHistory.Held;
 import reckon.plan.index.IndexHistory.Waivers;
-import reckon.plan.index.KeyColumn;
-import reckon.plan.index.UniqueIndex;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 import reckon.sql.bind.BinderTest;
+import reckon.sql.database.Session;
 import reckon.sql.index.AdoptionSql;
 
 class IndexTest {

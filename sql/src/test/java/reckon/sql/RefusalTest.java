@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import reckon.plan.ReckonException;
 import reckon.sql.bind.Binder;
 import reckon.sql.bind.BinderTest;
-import reckon.sql.script.Limits;
 
 /** What cannot run is refused before anything starts, with the file, the line and the cause. */
 class RefusalTest {

@@ -22,6 +22,9 @@ import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.database.Databases;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
 import reckon.sql.write.SqlWriter;
 
 /** Binds pipelines over a folder, and runs them both as written and as written back from their plans. */

@@ -6,11 +6,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
 import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
+import reckon.plan.published.Publication;
 
 /**
  * The keys that runs have claimed. They lie among the {@link Records}, so they outlive their runs' tables. Each folder

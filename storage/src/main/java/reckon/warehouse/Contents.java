@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import reckon.plan.Lists;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.published.Receipt;
 import reckon.s3.S3Store;
 
 /**

@@ -19,12 +19,12 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /**
  * Each publisher links the named files into a draft of its own, and renames that into place. A rename onto a folder

@@ -22,13 +22,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Json;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.s3.S3Store;
 import tools.jackson.core.JacksonException;
 

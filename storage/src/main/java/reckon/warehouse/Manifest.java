@@ -10,13 +10,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Json;
 import reckon.plan.Lists;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /**
  * The stored description of a published run.

@@ -14,13 +14,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
-import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 

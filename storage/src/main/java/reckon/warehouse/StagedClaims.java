@@ -2,11 +2,11 @@ package reckon.warehouse;
 
 import java.util.List;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 /** Finishes a run whose hidden tables of claims are no longer staged. Calls block. */
 public record StagedClaims(Warehouse warehouse) {

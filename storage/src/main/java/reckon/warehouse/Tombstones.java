@@ -3,8 +3,8 @@ package reckon.warehouse;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
+import reckon.plan.published.Receipt;
 
 /** What is left of the runs that are retired or void: a manifest without files, among the records. */
 record Tombstones(Records records) {

@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import reckon.plan.Comparisons;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.RunFate;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.Trials;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 

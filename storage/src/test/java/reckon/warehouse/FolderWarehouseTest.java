@@ -19,12 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
 
 class FolderWarehouseTest extends WarehouseContract {
     @TempDir

@@ -9,10 +9,10 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.plan.Receipt;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.RunAccount;
+import reckon.plan.published.Receipt;
 
 /** A real cluster wrote the stored folder, with a logbook of format 4 and records of input of format 2. It must never be changed. */
 class StoredFormat5Test {

@@ -13,8 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.plan.Receipt;
-import reckon.plan.RunProfile;
 import reckon.plan.Span;
 import reckon.plan.TableOutline;
 import reckon.plan.TaskReport.OutputFile;
@@ -22,6 +20,8 @@ import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.RunAccount;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** A real cluster wrote the stored folder. It must never be changed: every release has to open it. */
 class StoredWarehouseTest {

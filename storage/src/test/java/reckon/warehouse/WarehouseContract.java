@@ -15,14 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Lists;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
-import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Claims;
+import reckon.plan.published.Publication;
+import reckon.plan.published.Receipt;
+import reckon.plan.published.RunProfile;
 
 /** What every kind of warehouse promises. */
 abstract class WarehouseContract {

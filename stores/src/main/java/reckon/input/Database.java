@@ -13,9 +13,9 @@ import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
-import reckon.sql.Databases;
-import reckon.sql.IdleDatabases;
-import reckon.sql.Types;
+import reckon.sql.database.Databases;
+import reckon.sql.database.IdleDatabases;
+import reckon.sql.database.Types;
 
 /** DuckDB for admission's small questions. Plain Parquet raises none, so it starts at the first. Thread-safe. */
 public final class Database implements AutoCloseable {

@@ -11,8 +11,8 @@ import org.apache.commons.io.FileUtils;
 import reckon.input.OwnedFolder;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import reckon.task.NamedPipe;
 
 /** A DuckDB of one thread, which keeps rows in their order and streams them, and a temporary folder. */

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** A few input tables with NULLs, ties, hot keys, empty files and values at the edges of their types. */
 record Dataset(List<Table> tables) {

@@ -17,8 +17,8 @@ import org.apache.commons.io.FileUtils;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
 import reckon.plan.ReckonException;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 import reckon.sql.reference.OutputComparison;
 import reckon.sql.reference.ReferenceRun;
 

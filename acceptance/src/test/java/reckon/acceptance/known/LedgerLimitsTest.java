@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.Run;
-import reckon.plan.RunProfile;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.plan.published.RunProfile;
 import reckon.schedule.direct.Inquest;
 
 /** Where the ledger makes a run wait, or judges its end, otherwise than one would wish. */

@@ -10,10 +10,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.input.store.ReadHash;
+import reckon.plan.FileRead;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
-import reckon.plan.night.FileRead;
 import reckon.planner.PlanOptions;
 
 /** What is read of files that several stages scan, one of them behind a Bloom filter. */

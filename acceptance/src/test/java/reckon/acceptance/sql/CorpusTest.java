@@ -17,8 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Installation;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /** The corpus of the sql module, through the real planner and kernel, with a few rows in each task. */
 @Execution(ExecutionMode.CONCURRENT)

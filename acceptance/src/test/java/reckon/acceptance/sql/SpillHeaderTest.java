@@ -17,7 +17,7 @@ import reckon.columns.Vectors;
 import reckon.duck.Database;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
-import reckon.sql.Databases;
+import reckon.sql.database.Databases;
 
 class SpillHeaderTest {
     private static final String ROWS =

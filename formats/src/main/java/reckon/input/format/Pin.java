@@ -16,8 +16,8 @@ import reckon.plan.Format;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.Type;
-import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
+import reckon.sql.write.PublishedTypes;
 
 /**
  * All that a reader needs to know of one pinned file.

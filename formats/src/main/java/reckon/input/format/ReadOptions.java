@@ -16,7 +16,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
-import reckon.sql.PublishedTypes;
+import reckon.sql.write.PublishedTypes;
 
 /** The named arguments of a reader, under their usual names. Those that we cannot honour are refused here. */
 public final class ReadOptions {

@@ -18,8 +18,8 @@ import reckon.input.Scratch;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
 
 /**
  * Takes one sample in bounded memory. A sample serves only estimates, so rows that DuckDB cannot read in that memory, or

@@ -13,7 +13,7 @@ import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.sql.DeclaredOrder;
-import reckon.sql.PublishedTypes;
+import reckon.sql.write.PublishedTypes;
 
 /**
  * Settles a source's columns: every name that some file has, in a type that does not depend on the files' order. A

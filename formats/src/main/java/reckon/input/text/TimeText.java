@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
-import reckon.sql.ZoneTable;
+import reckon.sql.database.ZoneTable;
 
 /** Reads dates and times as one type. It refuses what the type has no room for: a time of day, a zone or nanoseconds. */
 final class TimeText {

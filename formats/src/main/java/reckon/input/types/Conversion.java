@@ -10,7 +10,7 @@ import reckon.parquet.ParquetColumn;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** SQL that turns what DuckDB reads from a Parquet column into a type that it fits, exactly or not at all. */
 public final class Conversion {

@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import reckon.plan.Type;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** The fields and leaves of lists, maps and structs. */
 final class NestedTypes {

@@ -16,7 +16,7 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** The type in which plans hold a Parquet column that DuckDB reads. */
 public final class StoredTypes {

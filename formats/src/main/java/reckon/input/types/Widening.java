@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /**
  * Which types hold every value of which others. Stock DuckDB casts each file to the first one's types, and so rounds

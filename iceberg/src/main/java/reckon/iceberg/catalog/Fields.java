@@ -58,7 +58,7 @@ final class Fields {
 
     private static List<Use> childrenOf(Use use) {
         List<String> names = switch (use.type.kind()) {
-            case STRUCT -> reckon.sql.Types.fieldNames(use.type);
+            case STRUCT -> reckon.sql.database.Types.fieldNames(use.type);
             case LIST -> List.of("element");
             case MAP -> List.of("key", "value");
             default -> List.of();

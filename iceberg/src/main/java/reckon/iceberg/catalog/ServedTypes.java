@@ -4,7 +4,7 @@ import java.util.Optional;
 import org.apache.iceberg.types.Type.PrimitiveType;
 import org.apache.iceberg.types.Types;
 import reckon.plan.Type;
-import reckon.sql.PublishedTypes;
+import reckon.sql.write.PublishedTypes;
 
 /** The published types that both Spark and pyiceberg read rightly, with a filter too. */
 final class ServedTypes {

@@ -23,7 +23,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** An Iceberg schema in the types of plans. */
 final class TableColumns {

@@ -17,7 +17,7 @@ import reckon.input.format.Layout;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** What is wrong with files of one source together, though each is right by itself. */
 final class Conflicts {

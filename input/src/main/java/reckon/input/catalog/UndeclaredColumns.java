@@ -26,8 +26,8 @@ import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.sql.Sql;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 
 /**
  * The guessed types of one source's columns and folder keys. Whether one must be declared depends on its {@link Content}

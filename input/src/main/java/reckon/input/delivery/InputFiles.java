@@ -34,12 +34,12 @@ import reckon.input.site.Replies;
 import reckon.input.store.ETags;
 import reckon.input.store.Fingerprint;
 import reckon.input.store.ReadHash;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
-import reckon.plan.night.FileRead;
 import reckon.plan.night.InputRecord;
 import reckon.s3.S3Address;
 

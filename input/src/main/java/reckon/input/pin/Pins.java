@@ -20,13 +20,13 @@ import reckon.input.format.Pin;
 import reckon.input.format.ReadOptions;
 import reckon.input.store.Fingerprint;
 import reckon.input.store.Origin;
+import reckon.plan.FileRead;
 import reckon.plan.Json;
 import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
-import reckon.plan.night.FileRead;
 import reckon.sql.Sql;
 
 /** Packs what readers need into a source's {@link Pinning}. A task decodes only what concerns its own files. */

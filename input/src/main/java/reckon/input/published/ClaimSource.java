@@ -35,7 +35,7 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Held;
-import reckon.sql.PublishedTypes;
+import reckon.sql.write.PublishedTypes;
 import reckon.warehouse.ClaimFiles;
 import reckon.warehouse.Warehouse;
 

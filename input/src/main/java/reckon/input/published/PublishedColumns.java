@@ -23,7 +23,7 @@ import reckon.plan.FileOutline;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** Reads which columns a published file has, in the types in which it stores them. Any thread may call. */
 public final class PublishedColumns implements AutoCloseable {

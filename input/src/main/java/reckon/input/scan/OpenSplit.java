@@ -20,9 +20,9 @@ import reckon.input.format.StoredColumn;
 import reckon.input.store.HashedFile;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
+import reckon.plan.FileRead;
 import reckon.plan.Source;
 import reckon.plan.Split;
-import reckon.plan.night.FileRead;
 
 /** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
 final class OpenSplit implements FileRows {

@@ -15,11 +15,11 @@ import reckon.input.store.PageCache;
 import reckon.input.store.Store;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
+import reckon.plan.FileRead;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
-import reckon.plan.night.FileRead;
-import reckon.plan.night.Scanned;
 
 /** Reads a task's splits in their order, and gives the rows that pass every filter. */
 public final class Scanner implements BatchStream {

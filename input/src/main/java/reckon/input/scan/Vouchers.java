@@ -16,11 +16,11 @@ import reckon.input.store.HashedFile;
 import reckon.input.store.ReadHash;
 import reckon.input.store.Store;
 import reckon.parquet.ByteRange;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
-import reckon.plan.night.FileRead;
 
 /**
  * Lets a copy that was not pinned stand in for one that was. A voucher is the checksums of what was read of pinned copies,

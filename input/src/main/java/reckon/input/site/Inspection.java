@@ -24,9 +24,9 @@ import reckon.input.store.Unreadable;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Footer;
 import reckon.parquet.MalformedParquetException;
+import reckon.plan.FileRead;
 import reckon.plan.Json;
 import reckon.plan.Lists;
-import reckon.plan.night.FileRead;
 
 /**
  * Asks a site whether it has some files, and what they hold. A file is unchanged if the same copy has the same stamp. In

@@ -11,7 +11,7 @@ import reckon.input.types.StoredTypes;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /** Gives the columns of a table's file, and the fields within them, the names that their ids have in the table now. */
 public final class FieldIds {

@@ -44,10 +44,10 @@ import reckon.input.site.SpreadSite;
 import reckon.input.store.Store;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Lists;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.night.InputRecord;
-import reckon.plan.night.Scanned;
 
 /** The machines a and b each have a copy of one file of two row groups. */
 class InputFilesTest {

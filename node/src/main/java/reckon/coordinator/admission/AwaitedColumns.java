@@ -15,7 +15,7 @@ import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /**
  * Tells a reader that lacks only what an open run is the first to publish from one with a mistake, which is refused at once.

@@ -6,14 +6,13 @@ import reckon.api.PipelineRequest;
 import reckon.coordinator.planning.Planning;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
-import reckon.plan.RunProfile;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.StagePlan;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 import reckon.planner.revise.Revisable;
 import reckon.planner.stage.Planned;
 import reckon.sql.script.Wording;
@@ -59,7 +58,7 @@ public record Billing(PipelineRequest request, Pipeline pipeline, Revisable.Plan
                         read.periods(),
                         ""),
                 new IndexUse(
-                        Lists.map(pipeline.indexes(), UniqueIndex::claims),
+                        Lists.map(pipeline.indexes(), Claims::of),
                         pipeline.claimed(),
                         series.constants(),
                         series.prefixes(),

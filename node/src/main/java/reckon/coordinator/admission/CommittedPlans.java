@@ -21,9 +21,9 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
-import reckon.plan.RunProfile;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.night.InputRecord;
+import reckon.plan.published.RunProfile;
 import reckon.warehouse.Warehouse;
 
 /**

@@ -24,11 +24,11 @@ import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 import reckon.s3.S3Address;
 import reckon.warehouse.Warehouse;
 

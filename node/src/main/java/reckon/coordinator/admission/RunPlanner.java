@@ -22,8 +22,8 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.RunProfile;
 import reckon.schedule.WorkerView;
 import reckon.warehouse.Warehouse;
 

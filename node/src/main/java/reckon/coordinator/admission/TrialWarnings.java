@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 import reckon.ledger.Gaps;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
-import reckon.plan.RunProfile;
+import reckon.plan.published.RunProfile;
 
 /** A trial is not refused for earlier runs that lack claims, so it says what it leaves out. */
 final class TrialWarnings {

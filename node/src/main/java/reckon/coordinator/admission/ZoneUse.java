@@ -7,8 +7,8 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.planner.stage.Operands;
-import reckon.sql.dialect.Clock;
-import reckon.sql.script.Fragment;
+import reckon.sql.lower.Clock;
+import reckon.sql.text.Fragment;
 
 /** Whether a pipeline's rows can depend on the run's time zone. They do only through a value whose type has a zone. */
 final class ZoneUse {

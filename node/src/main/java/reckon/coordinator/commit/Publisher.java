@@ -28,10 +28,10 @@ import reckon.coordinator.member.Majority;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.ledger.Token;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 

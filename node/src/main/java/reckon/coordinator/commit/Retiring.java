@@ -15,9 +15,9 @@ import reckon.coordinator.member.Majority;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.published.Receipt;
 import reckon.warehouse.Warehouse;
 
 /** Deletes the files of a retired run once no run is reading them, and leaves its record in the warehouse. */

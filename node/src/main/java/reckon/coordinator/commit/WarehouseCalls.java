@@ -3,7 +3,7 @@ package reckon.coordinator.commit;
 import reckon.commit.Later.Done;
 import reckon.commit.Request;
 import reckon.coordinator.custody.MissingRuns;
-import reckon.plan.Publication;
+import reckon.plan.published.Publication;
 import reckon.warehouse.Failures;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.StagedClaims;

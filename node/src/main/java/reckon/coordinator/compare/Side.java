@@ -16,7 +16,7 @@ import reckon.ledger.Run;
 import reckon.plan.Comparisons;
 import reckon.plan.Type;
 import reckon.plan.night.Drawing;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /**
  * One table of one of the runs that are compared. Like SQL, its maps ignore the case of the letters A to Z.

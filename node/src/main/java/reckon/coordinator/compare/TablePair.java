@@ -11,7 +11,7 @@ import reckon.coordinator.compare.Side.Field;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.sql.Sql;
-import reckon.sql.script.FileReads;
+import reckon.sql.script.Script;
 
 /**
  * A table as two runs have it.
@@ -97,6 +97,6 @@ record TablePair(Shape shape, String rows, boolean hidesDraws) {
 
     private static String select(List<String> values, int sign, Side side) {
         return "SELECT %s, %d FROM read_parquet(%s, hive_partitioning = false)"
-                .formatted(String.join(", ", values), sign, Sql.literal(FileReads.PUBLISHED + side.path()));
+                .formatted(String.join(", ", values), sign, Sql.literal(Script.PUBLISHED + side.path()));
     }
 }

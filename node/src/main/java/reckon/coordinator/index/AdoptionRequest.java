@@ -22,16 +22,16 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.MovedIndexes;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
-import reckon.plan.RunProfile;
+import reckon.plan.UniqueIndex;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
-import reckon.plan.index.UniqueIndex;
+import reckon.plan.published.RunProfile;
 import reckon.sql.index.AdoptionSql;
 import reckon.sql.index.Declarations;
 
@@ -194,7 +194,7 @@ final class AdoptionRequest {
         IndexUse use = new IndexUse(
                 Lists.map(
                         List.copyOf(declared.indexes().keySet()),
-                        name -> new UniqueIndex(name, List.of(), tableOf(name), null, null).claims()),
+                        name -> Claims.of(new UniqueIndex(name, List.of(), tableOf(name), null, null))),
                 List.of(),
                 declared.series(),
                 declared.seriesPrefixes(),

@@ -11,13 +11,12 @@ import java.util.stream.Collectors;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.admission.Variables;
 import reckon.ledger.Run;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
-import reckon.plan.index.KeyColumn;
-import reckon.plan.index.UniqueIndex;
 import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.index.AdoptionSql;
@@ -43,7 +42,7 @@ record ConstantClaims(ClaimBuilder builder, PipelineRequest request) {
                         Instant.ofEpochMilli(run.admittedAtMillis()),
                         night.timeZone()))
                 .flatMap(then -> Binders.SHARED.indexOfVariables(request.sql(), index, then))
-                .map(UniqueIndex::claims);
+                .map(Claims::of);
     }
 
     /** @param byRun claims in one index */

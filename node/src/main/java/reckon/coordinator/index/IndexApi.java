@@ -18,10 +18,10 @@ import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.index.Amendment;
-import reckon.plan.index.KeyColumn;
 import reckon.warehouse.Warehouse;
 
 /**

@@ -28,26 +28,27 @@ import reckon.ledger.Indexes;
 import reckon.ledger.Run;
 import reckon.plan.Column;
 import reckon.plan.Json;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
-import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.UniqueIndex;
+import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.IndexUse;
-import reckon.plan.index.KeyColumn;
-import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
+import reckon.plan.published.RunProfile;
 import reckon.sql.Sql;
-import reckon.sql.dialect.Clock;
 import reckon.sql.index.AdoptionSql;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.index.Declarations;
 import reckon.sql.index.KeyOrigins;
-import reckon.sql.script.Fragment;
+import reckon.sql.lower.Clock;
 import reckon.sql.script.Wording;
+import reckon.sql.text.Fragment;
 
 /**
  * Computes a run's claims from its old input, and proves what it can: the input, the variables and the tables must be
@@ -110,7 +111,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             boolean isConstant =
                     index.constantKeys() != null && pipeline.claimed().isEmpty();
             if (isConstant && unrecordedVariables(run).isEmpty()) {
-                new ConstantClaims(builder, request).adopt(Map.of(run.key(), index.claims()));
+                new ConstantClaims(builder, request).adopt(Map.of(run.key(), Claims.of(index)));
             } else {
                 build(run, pipeline, index, past, onOtherCount);
             }

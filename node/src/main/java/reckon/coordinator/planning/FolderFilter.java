@@ -20,8 +20,8 @@ import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.sample.CheapExpressions;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
+import reckon.sql.database.Session;
 import reckon.sql.write.SqlWriter;
 
 /**

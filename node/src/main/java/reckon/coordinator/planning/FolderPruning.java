@@ -23,7 +23,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.planner.driver.ReadFields;
-import reckon.sql.Session;
+import reckon.sql.database.Session;
 import reckon.sql.script.Wording;
 
 /**

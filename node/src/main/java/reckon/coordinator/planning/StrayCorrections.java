@@ -10,7 +10,7 @@ import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
-import reckon.plan.RunProfile;
+import reckon.plan.published.RunProfile;
 
 /**
  * Keeps a correction in the place of the run that it corrects, however their keys are spelt. A wildcard that matches the

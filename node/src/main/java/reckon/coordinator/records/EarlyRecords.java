@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
-import reckon.plan.night.Scanned;
+import reckon.plan.Scanned;
 
 /**
  * Makes the record of a run's input when its scans end, so that the commit need not. It holds that of the latest run

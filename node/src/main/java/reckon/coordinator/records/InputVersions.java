@@ -18,13 +18,13 @@ import reckon.input.delivery.InputFiles;
 import reckon.ledger.Run;
 import reckon.net.Release;
 import reckon.plan.ReckonException;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.TaskReport;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.plan.night.RunAccount;
-import reckon.plan.night.Scanned;
 import reckon.warehouse.Records;
 import reckon.warehouse.TrialOutput;
 

@@ -41,10 +41,10 @@ import reckon.planner.revise.Reviser;
 import reckon.planner.revise.Surprises;
 import reckon.protocol.Work;
 import reckon.sample.MadeUpJob;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.database.Databases;
 import reckon.warehouse.Warehouse;
 
 /** Plans made-up pipelines, so that the first real one does not pay for loading and compiling the planner. */

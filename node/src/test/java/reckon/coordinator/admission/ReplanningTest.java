@@ -15,8 +15,8 @@ import reckon.ledger.Command;
 import reckon.ledger.Run;
 import reckon.ledger.Terms;
 import reckon.plan.Priority;
-import reckon.plan.RunProfile;
 import reckon.plan.StoredFormat;
+import reckon.plan.published.RunProfile;
 import tools.jackson.core.JacksonException;
 
 class ReplanningTest {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.ledger.Run;
-import reckon.plan.RunProfile;
+import reckon.plan.published.RunProfile;
 
 class RequestKindTest {
     @ParameterizedTest

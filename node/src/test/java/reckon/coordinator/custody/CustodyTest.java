@@ -23,8 +23,8 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
-import reckon.plan.Publication;
 import reckon.plan.Retention;
+import reckon.plan.published.Publication;
 
 /** No number that anyone has seen repeats, and no published file is lost, whatever is restored, lost or late. */
 class CustodyTest {

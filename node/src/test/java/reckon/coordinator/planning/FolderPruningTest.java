@@ -25,10 +25,10 @@ import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.planner.driver.ReadFields;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
+import reckon.sql.database.Databases;
 
 class FolderPruningTest {
     private static final String ALL = "1a 1b 2a 2b 3a 3b";

@@ -15,10 +15,10 @@ import reckon.ledger.Run;
 import reckon.ledger.Terms;
 import reckon.plan.Json;
 import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.SourceSpec;
 import reckon.plan.Span;
 import reckon.plan.TableOutline;
+import reckon.plan.published.RunProfile;
 import reckon.warehouse.Warehouse;
 import tools.jackson.databind.node.ObjectNode;
 

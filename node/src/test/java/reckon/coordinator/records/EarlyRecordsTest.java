@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import reckon.plan.FileRead;
 import reckon.plan.ReckonException;
-import reckon.plan.night.FileRead;
-import reckon.plan.night.Scanned;
+import reckon.plan.Scanned;
 
 class EarlyRecordsTest {
     private final EarlyRecords records = new EarlyRecords();

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Pinning;
 import reckon.plan.Rel;
@@ -20,6 +21,7 @@ import reckon.plan.SourceSpec;
 import reckon.plan.Span;
 import reckon.plan.TableOutline;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.UniqueIndex;
 
 /**
  * The keys that one run has in one index. It is a stored format.
@@ -110,6 +112,12 @@ public record Claims(
     /** Whether the files of this table become claims, and so are written in the order of its columns. */
     public static boolean isSortedTable(String name) {
         return isTable(name) || name.startsWith(Amendment.Adopted.TABLE_PREFIX);
+    }
+
+    /** What a run claims, as far as admission can tell. {@link #writtenAs} completes it. */
+    public static Claims of(UniqueIndex index) {
+        List<List<String>> keys = index.constantKeys();
+        return new Claims(index.name(), index.columns(), keys, null, keys == null ? 0 : keys.size()).on(index.table());
     }
 
     /** The hidden table to which workers write an index's keys. */

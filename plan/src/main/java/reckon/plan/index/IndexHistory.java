@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 

@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Pinning;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.StoredFormat;
 

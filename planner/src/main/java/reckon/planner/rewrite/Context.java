@@ -18,7 +18,6 @@ import reckon.planner.Rule;
 import reckon.planner.Statistics;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Rewritten.Note;
-import reckon.planner.rewrite.column.FreshIds;
 
 /** What the passes over one pipeline share: the source of new names, the options, and the notes so far. */
 public final class Context {
@@ -45,7 +44,7 @@ public final class Context {
             this.placed = placed;
         }
 
-        /** Makes the operator a view. Its reader has the same column ids, until {@link FreshIds} has run. */
+        /** Makes the operator a view. Its reader has the same column ids, until {@code FreshIds} has run. */
         public Rel.Read share(Rel rel, String purpose) {
             String name = newStepName(step.name(), purpose);
             placed.add(new Step(name, Role.VIEW, rel, step.line()));

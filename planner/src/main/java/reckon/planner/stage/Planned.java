@@ -2,8 +2,8 @@ package reckon.planner.stage;
 
 import java.util.List;
 import reckon.plan.StagePlan;
+import reckon.plan.UniqueIndex;
 import reckon.plan.cost.Conditions;
-import reckon.plan.index.UniqueIndex;
 import reckon.planner.rewrite.Rewritten;
 
 /**

@@ -1,6 +1,6 @@
 package reckon.sql.apart;
 
-import reckon.sql.script.Limits;
+import reckon.sql.Limits;
 
 /**
  * What binding one pipeline may take. None of it depends on how busy the machine is.

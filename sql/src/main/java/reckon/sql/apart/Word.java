@@ -11,8 +11,8 @@ import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.UniqueIndex;
 import reckon.plan.index.IndexHistory;
-import reckon.plan.index.UniqueIndex;
 
 /** What a binding process and its parent say. After a job the process asks questions, and ends with an outcome. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

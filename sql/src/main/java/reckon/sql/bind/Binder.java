@@ -19,17 +19,18 @@ import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.index.UniqueIndex;
+import reckon.plan.UniqueIndex;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.SideSessions;
-import reckon.sql.dialect.Clock;
+import reckon.sql.database.Session;
+import reckon.sql.database.SideSessions;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.index.KeyOrigins;
+import reckon.sql.lower.Clock;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
 
 /**
  * Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. Nothing limits what that
@@ -173,7 +174,7 @@ public final class Binder {
                     .filter(index -> index.kind() == Definition.Kind.INDEX)
                     .map(index -> neededBy(index.key(), definitions))
                     .filter(part -> part.stream().anyMatch(each -> Clock.isMentioned(each.body()))
-                            || !Collections.disjoint(Definition.mentionedIn(part), Restrictions.CHOICES))
+                            || !Collections.disjoint(Definition.mentionedIn(part), Calls.CHOICES))
                     .flatMap(List::stream)
                     .toList();
             if (needed.isEmpty() || settings.histories().isRepeat()) {

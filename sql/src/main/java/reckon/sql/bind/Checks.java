@@ -9,16 +9,12 @@ import reckon.plan.Pipeline;
 import reckon.sql.Nodes;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Lexer;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
 import tools.jackson.databind.JsonNode;
 
 /** Sees to it that no check passes in silence or hides another, on the engine and in the reference run alike. */
 public final class Checks {
-    /** Every database has this, since DuckDB's own function does nothing when its message is NULL. */
-    public static final String ERROR =
-            "CREATE MACRO error(message) AS system.main.error(coalesce(CAST(message AS VARCHAR),"
-                    + " 'error() was called with a message that is NULL; build it with concat, since || gives NULL if a part is'))";
 
     private static final int SHOWN_CHARACTERS = 500;
     private static final Pattern REPORT = Pattern.compile("The check at line [0-9]+ found [0-9]+ row");

@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import reckon.plan.Rel;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.SideSessions;
+import reckon.sql.database.Session;
+import reckon.sql.database.SideSessions;
 
 /** Leaves {@link Rebinding} to other threads while the binder goes on, since it nearly always succeeds. */
 final class LateRebinding {

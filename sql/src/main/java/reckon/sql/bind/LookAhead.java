@@ -6,13 +6,12 @@ import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
 import reckon.plan.SourceSpec;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.SideSessions;
 import reckon.sql.Sql;
+import reckon.sql.bind.FileReads.FileRead;
+import reckon.sql.database.Session;
+import reckon.sql.database.SideSessions;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
-import reckon.sql.script.FileReads.FileRead;
-import reckon.sql.script.Fragment;
+import reckon.sql.text.Fragment;
 
 /** What can be done before the columns of any source are known. It only saves time, so it reports no mistake. */
 final class LookAhead {

@@ -7,10 +7,9 @@ import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
 import reckon.plan.SourceSpec;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.SideSessions;
+import reckon.sql.database.Session;
+import reckon.sql.database.SideSessions;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
 import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
 

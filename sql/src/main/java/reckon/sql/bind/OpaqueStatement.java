@@ -13,25 +13,27 @@ import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
 import reckon.sql.cast.ComparedTexts;
-import reckon.sql.cast.StrictCasts;
 import reckon.sql.cast.WrittenCasts;
-import reckon.sql.dialect.Clock;
+import reckon.sql.database.Session;
+import reckon.sql.database.StrictCasts;
+import reckon.sql.database.Types;
 import reckon.sql.dialect.PlannedOnly;
-import reckon.sql.dialect.WindowDraws;
 import reckon.sql.lower.AsOfJoin;
+import reckon.sql.lower.Clock;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.ExprReader;
 import reckon.sql.lower.Generators;
 import reckon.sql.lower.PlanReader;
 import reckon.sql.lower.Relation;
+import reckon.sql.lower.WindowDraws;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.GeneratedNames;
-import reckon.sql.script.Names;
-import reckon.sql.script.Token;
+import reckon.sql.script.Variables;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 import reckon.sql.write.ExprWriter;
 import tools.jackson.databind.JsonNode;
 
@@ -88,7 +90,7 @@ record OpaqueStatement(
                 + WrittenCasts.guarded(plain, written, definition.line())
                 + ")";
         boolean makesChoice = nodes.stream()
-                .anyMatch(node -> Restrictions.CHOICES.contains(Nodes.function(node))
+                .anyMatch(node -> Calls.CHOICES.contains(Nodes.function(node))
                         || Nodes.type(node).equals("LOGICAL_SAMPLE"));
         Rel opaque = new Rel.Opaque(
                 sql, names, inputs, Lists.join(slots, List.of(position)), makesChoice, "it has " + construct);
@@ -191,7 +193,7 @@ record OpaqueStatement(
         List<Fragment.Edit> values = new ArrayList<>(context.clock().edits(query));
         for (int index = 0; index < query.size(); index++) {
             if (query.callAt(index).equals("getvariable")) {
-                String value = Restrictions.variable(
+                String value = Variables.variable(
                                 settings.variables(), query.at(index + 2).text())
                         .orElseThrow();
                 values.add(new Fragment.Edit(index, index + 3, "(" + Sql.literal(value) + ")"));

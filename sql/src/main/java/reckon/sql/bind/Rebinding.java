@@ -7,7 +7,7 @@ import reckon.plan.Assignment;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.sql.Nodes;
-import reckon.sql.Session;
+import reckon.sql.database.Session;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 

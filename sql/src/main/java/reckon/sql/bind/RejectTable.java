@@ -7,11 +7,11 @@ import java.util.SequencedSet;
 import java.util.stream.Collectors;
 import reckon.plan.SourceSpec;
 import reckon.sql.Refusal;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
-import reckon.sql.script.Lexer;
 import reckon.sql.script.Script;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
+import reckon.sql.text.Token;
 
 /**
  * Gives a pipeline that has {@code store_rejects} its table of bad rows, and a check on their number. Both are ordinary

@@ -1,30 +1,24 @@
 package reckon.sql.bind;
 
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reckon.plan.Lists;
+import reckon.sql.Limits;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Types;
 import reckon.sql.cast.CutConstants;
-import reckon.sql.dialect.Clock;
-import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Limits;
-import reckon.sql.script.Token;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Clock;
+import reckon.sql.script.Variables;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /** Keeps a pipeline a function of its input, its variables and its admission. */
 public final class Restrictions {
-    /** Their results differ from row to row. */
-    public static final Set<String> CHOICES = Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
 
     private static final Set<String> TABLE_FUNCTIONS =
             Set.of("seq_scan", "range", "generate_series", "unnest", "repeat", "repeat_row", "json_each", "json_tree");
@@ -49,7 +43,7 @@ public final class Restrictions {
             String function = text.callAt(index);
             int line = text.at(index).line();
             if (REFUSED_AS_WRITTEN.matcher(function).matches()
-                    && !(function.equals("query") && hasColumnList(text, index))) {
+                    && !(function.equals("query") && Calls.hasColumnList(text, index))) {
                 throw new Refusal(line, refused(function));
             }
             if (function.equals("getvariable")) {
@@ -57,58 +51,12 @@ public final class Restrictions {
                 if (name.kind() != Token.Kind.STRING || !text.at(index + 3).is(")")) {
                     throw new Refusal(line, "getvariable takes a plain name in quotes, as in getvariable('day')");
                 }
-                if (variable(variables, name.text()).isEmpty()) {
+                if (Variables.variable(variables, name.text()).isEmpty()) {
                     throw new Refusal(
                             line, "the variable " + name.text() + " is not set; give --set " + name.text() + "=...");
                 }
             }
         }
-    }
-
-    /** Whether the name stands where only a CTE's or an alias can. */
-    public static boolean hasColumnList(Fragment text, int name) {
-        int after = text.closing(name + 1) + 1;
-        Token before = text.at(name - 1);
-        Token body = text.at(after + 1);
-        return before.is("as")
-                || (before.is(")") && !endsDistinctOn(text, name - 1))
-                || before.kind() == Token.Kind.STRING
-                || before.is("with")
-                || (before.is("recursive") && text.at(name - 2).is("with"))
-                || (text.at(after).is("as") && (body.is("(") || body.is("not")))
-                || (body.is("materialized")
-                        && text.at(after + 2).is("(")
-                        && Stream.of("select", "from", "with").anyMatch(text.at(after + 3)::is));
-    }
-
-    private static boolean endsDistinctOn(Fragment text, int close) {
-        return IntStream.range(0, close)
-                .anyMatch(
-                        at -> text.at(at).is("distinct") && text.at(at + 1).is("on") && text.closing(at + 2) == close);
-    }
-
-    /** The variables under each spelling that the statements use, since DuckDB ignores the case only of ASCII letters. */
-    public static Map<String, String> asSpelled(Map<String, String> variables, List<Definition> definitions) {
-        Map<String, String> spelled = new TreeMap<>();
-        for (Fragment text : Lists.map(definitions, Definition::body)) {
-            IntStream.range(0, text.size())
-                    .filter(index -> text.callAt(index).equals("getvariable"))
-                    .mapToObj(index -> text.at(index + 2).text())
-                    .forEach(name -> variable(variables, name).ifPresent(value -> spelled.put(name, value)));
-        }
-        return spelled;
-    }
-
-    public static Optional<String> variable(Map<String, String> variables, String name) {
-        String key = name.toLowerCase(Locale.ROOT);
-        var values = variables.entrySet().stream()
-                .filter(variable -> variable.getKey().toLowerCase(Locale.ROOT).equals(key))
-                .map(Map.Entry::getValue)
-                .toList();
-        if (values.size() > 1) {
-            throw new Refusal("the variable " + name + " is set twice; its name is not case-sensitive");
-        }
-        return values.stream().findFirst();
     }
 
     static void checkPlan(JsonNode plan) {
@@ -165,7 +113,7 @@ public final class Restrictions {
             if (function.equals("seq_scan")) {
                 throw new Refusal("it reads a table");
             }
-            if (CHOICES.contains(function) || Clock.isRead(node)) {
+            if (Calls.CHOICES.contains(function) || Clock.isRead(node)) {
                 throw new Refusal("it calls " + function + "; pass the value with --set");
             }
         }
@@ -185,17 +133,12 @@ public final class Restrictions {
                     .count();
             return ctes > Limits.CTES
                     ? new Refusal("the statement has more than " + Limits.CTES + " CTEs; make some of them views")
-                    : tooDeep();
+                    : Limits.tooDeep();
         }
         return cause.startsWith("Cannot access file")
                 ? new Refusal(
                         refused(cause.split(" - ", 2)[0].replace("Cannot access file", "reading") + " in this way"))
                 : refusal;
-    }
-
-    public static Refusal tooDeep() {
-        return new Refusal("an expression is nested more than " + Limits.EXPRESSION_DEPTH
-                + " deep; compute a part of it in an earlier view");
     }
 
     private static String refused(String function) {

@@ -13,30 +13,34 @@ import reckon.plan.Pipeline.Role;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.plan.index.UniqueIndex;
+import reckon.plan.UniqueIndex;
+import reckon.plan.index.Claims;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.SideSessions;
 import reckon.sql.Sql;
+import reckon.sql.builtin.TimeGuards;
 import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.HiddenCasts;
-import reckon.sql.cast.StrictCasts;
-import reckon.sql.cast.TimeGuards;
 import reckon.sql.cast.WrittenCasts;
-import reckon.sql.dialect.Clock;
+import reckon.sql.database.Session;
+import reckon.sql.database.SideSessions;
+import reckon.sql.database.StrictCasts;
 import reckon.sql.dialect.Mends;
 import reckon.sql.dialect.ReleasedCalls;
-import reckon.sql.dialect.WindowDraws;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.index.KeyOrigins;
+import reckon.sql.lower.Clock;
 import reckon.sql.lower.Constants;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.ExprReader;
 import reckon.sql.lower.Relation;
+import reckon.sql.lower.Steps;
+import reckon.sql.lower.WindowDraws;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Names;
+import reckon.sql.script.Script;
+import reckon.sql.script.Variables;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -90,10 +94,10 @@ final class StatementBinder {
         OpaqueStatement opaque = new OpaqueStatement(context, tables, names, compared, session, plain, settings);
         this.accepted = new StatementSteps(context, tables, names, compared, session, opaque, rebinding);
         this.mends = new Mends(session, this::plan, macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
-        session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
+        session.setVariables(Variables.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
         if (marksDraws || definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
-            context.clock().macros(Restrictions.CHOICES).forEach(session::execute);
+            context.clock().macros(Calls.CHOICES).forEach(session::execute);
         }
     }
 
@@ -137,7 +141,7 @@ final class StatementBinder {
     }
 
     private void bindIndex(Definition definition) {
-        String name = IndexStatement.tableOf(definition);
+        String name = definition.indexedTable();
         Relation table = tables.read(name);
         IndexStatement statement = IndexStatement.of(definition, table.slots(), settings.histories());
         Rel.Read read = (Rel.Read) table.rel();
@@ -155,7 +159,7 @@ final class StatementBinder {
         indexes.add(index);
         List<Definition> restated = Lists.join(
                 index.constantKeys() == null ? List.of(statement.hiddenTable()) : List.of(),
-                statement.history().decides(index.claims())
+                statement.history().decides(Claims.of(index))
                         ? List.of()
                         : statement.check(index.constantKeys() == null));
         restated.forEach(names::expect);
@@ -171,7 +175,7 @@ final class StatementBinder {
     }
 
     void refuseMarkedKeys(Definition index) {
-        new KeyOrigins(steps.all()).refuseMarked(keysOf(index, tables.read(IndexStatement.tableOf(index))));
+        new KeyOrigins(steps.all()).refuseMarked(keysOf(index, tables.read(index.indexedTable())));
     }
 
     /** What we have written ourselves has none of the forms that are refused or mended. */
@@ -292,7 +296,7 @@ final class StatementBinder {
             // On the first night there is nothing to read. A misspelt name would look the same, and bill twice.
             for (String glob : read.spec().globs()) {
                 if (!names.isOutputIn(glob)) {
-                    throw new Refusal("nothing is published under " + FileReads.PUBLISHED + glob
+                    throw new Refusal("nothing is published under " + Script.PUBLISHED + glob
                             + ", and this pipeline has no table of that name");
                 }
             }

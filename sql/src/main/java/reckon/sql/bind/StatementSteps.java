@@ -17,18 +17,19 @@ import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.Untranslatable;
+import reckon.sql.builtin.TimeGuards;
 import reckon.sql.cast.ComparedTexts;
-import reckon.sql.cast.TimeGuards;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.NanSigns;
 import reckon.sql.lower.PlanReader;
 import reckon.sql.lower.Relation;
-import reckon.sql.lower.Untranslatable;
+import reckon.sql.lower.Steps;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Names;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /** Turns DuckDB's plan of an accepted statement into steps, and lets later statements read its rows. */

@@ -12,8 +12,9 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.sql.Session;
 import reckon.sql.Sql;
+import reckon.sql.database.Session;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.Relation;
 
 /**

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
-import reckon.sql.Types;
 import reckon.sql.cast.CutConstants;
+import reckon.sql.database.Types;
 import tools.jackson.databind.JsonNode;
 
 /** A verdict is a formula that calls {@code error} or else has one constant value, such as {@code if(ok, 1, error('no'))}. */

@@ -9,13 +9,15 @@ import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.bind.Context;
+import reckon.sql.Untranslatable;
+import reckon.sql.builtin.LostDigits;
+import reckon.sql.builtin.WholeText;
+import reckon.sql.database.Session;
+import reckon.sql.lower.Context;
+import reckon.sql.lower.MarkedCasts;
 import reckon.sql.lower.PlanReader;
 import reckon.sql.lower.Relation;
-import reckon.sql.lower.Untranslatable;
-import reckon.sql.write.CastWriter;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 
@@ -25,7 +27,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class CastTrial {
     private static final List<String> COMPLAINTS =
-            List.of(ComparedTexts.COMPLAINT, ComparedTexts.BESIDE_A_GUESS, WholeText.COMPLAINT, CastWriter.COMPLAINT);
+            List.of(MarkedCasts.COMPLAINT, MarkedCasts.BESIDE_A_GUESS, WholeText.COMPLAINT, LostDigits.COMPLAINT);
 
     private final Map<String, Rel> steps = new HashMap<>();
 

@@ -1,6 +1,5 @@
 package reckon.sql.cast;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,19 +10,18 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
-import reckon.plan.Type;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
-import reckon.sql.lower.Untranslatable;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Context;
+import reckon.sql.lower.MarkedCasts;
 import reckon.sql.script.Definition;
 import reckon.sql.script.MacroCalls;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A text that is compared with a number or a date gets that type, so that 2.60 would equal 3, and noon its day. So
@@ -32,17 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>Beside a guessed integer it must not drop a leading zero either: tonight's customer 12 would join both 12 and 012.
  */
 public final class ComparedTexts {
-    private static final String MARK = "must not round";
-    private static final String MARK_OF_CODES = "must not lose zeros";
     private static final String PARAMETER = "compared text";
-    static final String COMPLAINT = ", which cannot hold all of it; cast it to the type that is meant) ";
-
-    /** What makes a code of digits, as in 012 and +4930. For Java and for DuckDB. */
-    private static final String LEADING_ZERO = "^\\s*(-?0|\\+)\\d";
-
-    static final String BESIDE_A_GUESS =
-            "without its leading zero or plus, and an undeclared column of integers may hold such codes."
-                    + " Declare that column as TEXT, or cast the text";
 
     private static final Pattern SEARCHES = Pattern.compile(
             "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");
@@ -100,7 +88,7 @@ public final class ComparedTexts {
             unguarded(query).forEach(cast -> {
                 Expr text = new Expr.Template(
                         List.of(Sql.identifier(PARAMETER)), List.of(), Types.of(Nodes.child(cast, 0)));
-                String guard = SqlWriter.expression(guarded(text, cast), 0);
+                String guard = SqlWriter.expression(MarkedCasts.guarded(text, cast), 0);
                 guards.put(Nodes.position(cast), Types.of(cast).isExact() ? "\"all digits\"(" + guard + ")" : guard);
             });
             // A macro may use its argument as a text too.
@@ -120,7 +108,7 @@ public final class ComparedTexts {
         mark(plan, session.syntaxTree(query, 0));
         return unproven(plan, context)
                 .filter(cast -> Nodes.all(cast).stream()
-                        .noneMatch(part -> Nodes.text(part, "value").contains(COMPLAINT)));
+                        .noneMatch(part -> Nodes.text(part, "value").contains(MarkedCasts.COMPLAINT)));
     }
 
     /** {@link CutConstants} has the casts of a bare string. */
@@ -136,9 +124,7 @@ public final class ComparedTexts {
         if (!casts.isEmpty()) {
             casts.stream()
                     .filter(explicit.in(tree).negate())
-                    .forEach(cast -> ((ObjectNode) cast)
-                            .put(MARK, true)
-                            .put(MARK_OF_CODES, mayBeGuessed(cast) && guessesIntegers.getAsBoolean()));
+                    .forEach(cast -> MarkedCasts.mark(cast, mayBeGuessed(cast) && guessesIntegers.getAsBoolean()));
         }
     }
 
@@ -150,20 +136,12 @@ public final class ComparedTexts {
     private static void refuseBareCode(JsonNode node) {
         if (CutConstants.isOfBareString(node)
                 && mayBeGuessed(node)
-                && Pattern.compile(LEADING_ZERO)
+                && Pattern.compile(MarkedCasts.LEADING_ZERO)
                         .matcher(CutConstants.textOf(node))
                         .find()) {
-            throw new Refusal(
-                    Sql.literal(CutConstants.textOf(node)) + " is read as a " + Types.of(node) + " " + BESIDE_A_GUESS);
+            throw new Refusal(Sql.literal(CutConstants.textOf(node)) + " is read as a " + Types.of(node) + " "
+                    + MarkedCasts.BESIDE_A_GUESS);
         }
-    }
-
-    public static boolean anyMarkedIn(JsonNode plan) {
-        return Nodes.all(plan).stream().anyMatch(ComparedTexts::isMarked);
-    }
-
-    public static boolean isMarked(JsonNode node) {
-        return node.has(MARK);
     }
 
     /** The operands that DuckDB converts unasked even if they are texts and no bare strings. */
@@ -195,7 +173,7 @@ public final class ComparedTexts {
 
     /** The marked casts of a plan that are not of a constant that fits. */
     public static Stream<JsonNode> unproven(JsonNode plan, Context context) {
-        return Nodes.all(plan).stream().filter(ComparedTexts::isMarked).filter(cast -> {
+        return Nodes.all(plan).stream().filter(MarkedCasts::isMarked).filter(cast -> {
             try {
                 return Nodes.all(cast).stream()
                                 .anyMatch(part -> Nodes.type(part).endsWith("_REF"))
@@ -220,46 +198,5 @@ public final class ComparedTexts {
             throw new Refusal("a text in " + comparison.substring("SELECT ".length())
                     + " is read as a type which cannot hold all of it; cast it to the type that is meant");
         }
-    }
-
-    /** The operand of a marked cast, or if the type cannot hold all of it, a text on which that cast fails. */
-    public static Expr guarded(Expr value, JsonNode cast) {
-        Type type = Types.of(cast);
-        boolean isJson = !value.type().equals(Type.VARCHAR);
-        Expr text = isJson ? Expr.call("json_extract_string", Type.VARCHAR, value, literal("$")) : value;
-        List<Expr> faults = new ArrayList<>();
-        List<String> complaints = new ArrayList<>();
-        faults.add(type.kind() == Type.Kind.DATE ? matches(text, CutConstants.TIME_OF_DAY) : rounds(text, type));
-        complaints.add("(compared as " + type + COMPLAINT);
-        if (cast.path(MARK_OF_CODES).asBoolean(false)) {
-            faults.add(matches(text, LEADING_ZERO));
-            complaints.add("(compared as " + type + " " + BESIDE_A_GUESS + ") ");
-        }
-        return new Expr.Case(
-                faults,
-                Lists.map(complaints, words -> {
-                    Expr complaint = Expr.call("||", Type.VARCHAR, literal(words), text);
-                    return isJson ? Expr.call("to_json", value.type(), complaint) : complaint;
-                }),
-                value);
-    }
-
-    /** A DOUBLE reads exponents, and the pattern the digits that a DOUBLE has no room for. */
-    private static Expr rounds(Expr text, Type type) {
-        Expr kept = new Expr.Cast(new Expr.Cast(text, type, true), Type.VARCHAR, false);
-        return Expr.or(List.of(
-                new Expr.Compare(
-                        Expr.Comparison.NOT_EQUAL,
-                        new Expr.Cast(text, Type.DOUBLE, true),
-                        new Expr.Cast(kept, Type.DOUBLE, true)),
-                matches(text, "\\.\\d{" + type.scale() + "}\\d*[1-9]\\d*\\s*$")));
-    }
-
-    private static Expr matches(Expr text, String pattern) {
-        return Expr.call("regexp_matches", Type.BOOLEAN, text, literal(pattern));
-    }
-
-    private static Expr literal(String text) {
-        return new Expr.Literal(Type.VARCHAR, text);
     }
 }

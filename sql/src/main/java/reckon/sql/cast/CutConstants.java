@@ -12,9 +12,11 @@ import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Token;
+import reckon.sql.builtin.TimeGuards;
+import reckon.sql.database.Types;
+import reckon.sql.lower.MarkedCasts;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,9 +25,6 @@ import tools.jackson.databind.JsonNode;
  */
 public final class CutConstants {
     public static final String EXACT_TYPES = "DECIMAL|U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)";
-
-    /** A time other than midnight, for Java and for DuckDB. */
-    static final String TIME_OF_DAY = "[T\\s](0*[1-9]\\d*:|0+:[0:.]*[1-9])";
 
     private static final Pattern FRACTION_OR_TIME = Pattern.compile("\\.\\d|\\d[eE]-|\\d:");
     private static final Pattern FRACTION_OF_A_UNIT = Pattern.compile(
@@ -170,7 +169,7 @@ public final class CutConstants {
             return Pattern.compile("[\\[\\],'\"]").splitAsStream(text).anyMatch(part -> isCut(part.strip(), element));
         }
         if (id.equals("DATE")) {
-            return Pattern.compile(TIME_OF_DAY).matcher(text).find();
+            return Pattern.compile(MarkedCasts.TIME_OF_DAY).matcher(text).find();
         }
         String number = text.replace("_", "");
         return id.matches(EXACT_TYPES)

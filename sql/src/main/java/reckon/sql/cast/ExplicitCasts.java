@@ -13,11 +13,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
+import reckon.sql.database.Session;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.MacroBody;
 import reckon.sql.script.MacroCalls;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.MacroBody;
 import tools.jackson.databind.JsonNode;
 
 /**

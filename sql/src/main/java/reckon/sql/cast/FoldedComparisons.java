@@ -2,12 +2,9 @@ package reckon.sql.cast;
 
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import reckon.sql.Nodes;
-import reckon.sql.Session;
-import reckon.sql.Sql;
+import reckon.sql.database.Session;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Finds comparisons and calls of constants, such as {@code getvariable('tier') = 3}. Inside a function's argument DuckDB computes them
@@ -24,7 +21,7 @@ public final class FoldedComparisons {
     static List<String> in(Session session, JsonNode tree, Set<String> macros) {
         return Nodes.all(tree).stream()
                 .filter(node -> (compares(node, macros) || mayConvert(node)) && isConstantWithString(node))
-                .flatMap(node -> alone(session, node))
+                .flatMap(node -> session.alone(node))
                 .distinct()
                 .toList();
     }
@@ -35,7 +32,7 @@ public final class FoldedComparisons {
                 .filter(node -> node.has("class")
                         && !Nodes.text(node, "class").equals("CONSTANT")
                         && isConstantWithString(node))
-                .flatMap(node -> alone(session, node))
+                .flatMap(node -> session.alone(node))
                 .distinct()
                 .map(query -> "SELECT abs(hash(" + query.substring("SELECT ".length()) + "))")
                 .toList();
@@ -68,14 +65,5 @@ public final class FoldedComparisons {
         List<JsonNode> parts = Nodes.all(expression);
         return parts.stream().noneMatch(part -> NOT_CONSTANT.contains(Nodes.text(part, "class")))
                 && parts.stream().anyMatch(part -> Nodes.text(part, "kind").equals("STRING"));
-    }
-
-    /** A query for the expression by itself. */
-    public static Stream<String> alone(Session session, JsonNode expression) {
-        JsonNode tree = session.syntaxTree("SELECT 1", 0);
-        ((ObjectNode) tree.path("statements").path(0).path("node"))
-                .putArray("select_list")
-                .add(((ObjectNode) expression.deepCopy()).put("alias", ""));
-        return Stream.ofNullable(session.evaluate("json_deserialize_sql(" + Sql.literal(tree.toString()) + ")"));
     }
 }

@@ -10,13 +10,14 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.dialect.Clock;
+import reckon.sql.database.Session;
+import reckon.sql.database.StrictCasts;
+import reckon.sql.lower.Clock;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Lexer;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
+import reckon.sql.text.Token;
 
 /**
  * Shows {@link StrictCasts} the two kinds of constant conversions that go past it: DuckDB reads the texts in JSON and

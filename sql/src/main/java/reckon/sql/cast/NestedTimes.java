@@ -9,13 +9,14 @@ import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
+import reckon.sql.Untranslatable;
+import reckon.sql.builtin.WholeText;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.ExprReader;
-import reckon.sql.lower.Untranslatable;
-import reckon.sql.script.Lexer;
+import reckon.sql.text.Lexer;
 import reckon.sql.write.CastWriter;
 import reckon.sql.write.ExprWriter;
 import reckon.sql.write.SqlWriter;
@@ -55,7 +56,7 @@ public final class NestedTimes {
         try {
             JsonNode ofNull = ((ObjectNode) cast.deepCopy())
                     .set("child", session.syntaxTree("SELECT NULL", 0).at("/statements/0/node/select_list/0"));
-            String query = FoldedComparisons.alone(session, ofNull).collect(Collectors.joining());
+            String query = session.alone(ofNull).collect(Collectors.joining());
             Type to = Types.of(session.plan(query, 0).at("/expressions/0"));
             Type texts = CastWriter.withTimesAsText(to);
             if (to.children().isEmpty() || texts.equals(to)) {
@@ -89,9 +90,7 @@ public final class NestedTimes {
     private static Map<String, String> forReader(Session session, JsonNode call) {
         JsonNode structure = call.at("/arguments/1/expression");
         try {
-            String given = FoldedComparisons.alone(session, structure)
-                    .map(session::evaluate)
-                    .collect(Collectors.joining());
+            String given = session.alone(structure).map(session::evaluate).collect(Collectors.joining());
             Type to = Types.of(session.plan("SELECT from_json('null', " + Sql.literal(given) + ")", 0)
                     .at("/expressions/0"));
             Type texts = CastWriter.withTimesAsText(to);

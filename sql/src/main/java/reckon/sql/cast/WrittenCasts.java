@@ -12,27 +12,25 @@ import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
-import reckon.sql.bind.Restrictions;
+import reckon.sql.Untranslatable;
+import reckon.sql.builtin.TimeGuards;
+import reckon.sql.builtin.WholeText;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.ExprReader;
-import reckon.sql.lower.Untranslatable;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Lexer;
-import reckon.sql.script.MacroBody;
-import reckon.sql.script.Token;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
+import reckon.sql.text.MacroBody;
+import reckon.sql.text.Token;
 import reckon.sql.write.CastWriter;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 
 /** Holds the casts to {@link WholeText} in SQL that runs as it is written: on one worker, or in the reference run. */
 public final class WrittenCasts {
-    /** Every database has it. */
-    public static final String ALL_DIGITS = "CREATE MACRO \"all digits\"(x) AS CASE WHEN typeof(x) = 'VARCHAR'"
-            + " THEN cast_to_type(regexp_replace(CAST(x AS VARCHAR)" + CastWriter.LOST_DIGITS
-            + ", coalesce(x, '')) ELSE x END";
 
     /** Those that can hold twelve digits. */
     private static final String EXACT_TYPE_NAMES = "(?i)dec|decimal|numeric|long|u?(bigint|hugeint|int8|int64|int128)";
@@ -267,8 +265,7 @@ public final class WrittenCasts {
     /** Whether the operand is a constant that converts by the rules of {@link CastWriter}. */
     private static boolean checkConstant(JsonNode cast, Context context, Session session) {
         if (Nodes.all(cast).stream()
-                .anyMatch(node ->
-                        Nodes.type(node).endsWith("_REF") || Restrictions.CHOICES.contains(Nodes.function(node)))) {
+                .anyMatch(node -> Nodes.type(node).endsWith("_REF") || Calls.CHOICES.contains(Nodes.function(node)))) {
             return false;
         }
         try {

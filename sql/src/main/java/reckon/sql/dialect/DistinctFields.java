@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reckon.sql.Nodes;
-import reckon.sql.script.Fragment;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**

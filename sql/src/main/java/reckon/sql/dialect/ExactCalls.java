@@ -11,10 +11,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.sql.Sql;
+import reckon.sql.builtin.ExactFunctions;
 import reckon.sql.exact.Program;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Operand;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Operand;
+import reckon.sql.text.Token;
 
 /**
  * Writes each rounded or cast {@link Formula} of some SQL as a call of {@link ExactFunctions}, and each comparison within.

@@ -9,11 +9,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
-import reckon.sql.Types;
+import reckon.sql.builtin.ExactFunctions;
+import reckon.sql.database.Types;
 import reckon.sql.exact.Program;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Operand;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Operand;
 import tools.jackson.databind.JsonNode;
 
 /**

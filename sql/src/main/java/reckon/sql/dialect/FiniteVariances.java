@@ -9,9 +9,10 @@ import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.script.Fragment;
+import reckon.sql.builtin.VarianceGuard;
+import reckon.sql.database.Types;
 import reckon.sql.script.HidingMacros;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,16 +25,6 @@ import tools.jackson.databind.JsonNode;
  * </pre>
  */
 public record FiniteVariances() implements Mend {
-    /** A function of {@link ReleasedNumbers}, which returns its argument or raises. */
-    static final String CHECK = "checked variance";
-
-    /** Another, which also raises for a value whose squares could add up to an infinity. */
-    static final String CHECK_VALUE = "checked observation";
-
-    private static final String GUARD = "finite variance";
-
-    static final String MACRO = "CREATE MACRO %1$s(v) AS %2$s(v), (x, v) AS CASE WHEN %2$s(v) < 'inf' THEN x END"
-            .formatted(Sql.identifier(GUARD), Sql.identifier(CHECK));
 
     private static final Pattern VARIANCE =
             Pattern.compile("(list_)?(stddev|variance|(stddev|var)_(pop|samp)|sem)|regr_s(xx|yy)");
@@ -78,7 +69,7 @@ public record FiniteVariances() implements Mend {
     }
 
     private static boolean hasCheckedValues(Fragment sql, int call) {
-        return sql.items(call + 1).stream().anyMatch(value -> value.callAt(0).equals(CHECK_VALUE));
+        return sql.items(call + 1).stream().anyMatch(value -> value.callAt(0).equals(VarianceGuard.CHECK_VALUE));
     }
 
     /** The outermost ones. */
@@ -90,7 +81,7 @@ public record FiniteVariances() implements Mend {
                     && !hasCheckedValues(sql, call)) {
                 int last = sql.endOfCall(call);
                 int dot = sql.at(last + 1).is(")") ? last + 2 : last + 1;
-                if (sql.callAt(dot + 1).equals(GUARD)) {
+                if (sql.callAt(dot + 1).equals(VarianceGuard.GUARD)) {
                     last = sql.closing(dot + 2);
                 } else {
                     calls.add(call);
@@ -126,7 +117,8 @@ public record FiniteVariances() implements Mend {
                     first,
                     end - 1,
                     Sql.commas(
-                            sql.items(first, end), value -> Sql.identifier(CHECK_VALUE) + "(" + value.text() + ")")));
+                            sql.items(first, end),
+                            value -> Sql.identifier(VarianceGuard.CHECK_VALUE) + "(" + value.text() + ")")));
         }
         return sql.text(edits);
     }
@@ -140,14 +132,15 @@ public record FiniteVariances() implements Mend {
             if (!divisors.isEmpty()) {
                 throw new Refusal(refusal());
             }
-            return new Fragment.Edit(call + 1, last, rest + "." + Sql.identifier(GUARD) + "()");
+            return new Fragment.Edit(call + 1, last, rest + "." + Sql.identifier(VarianceGuard.GUARD) + "()");
         }
         String before = first < call ? sql.slice(first, call).text() : "";
         String variances = divisors.formatted(before + "regr_sxx" + rest, before + "regr_syy" + rest);
         return new Fragment.Edit(
                 first,
                 last,
-                "(%s).%s(%s)".formatted(before + sql.callAt(call) + rest, Sql.identifier(GUARD), variances));
+                "(%s).%s(%s)"
+                        .formatted(before + sql.callAt(call) + rest, Sql.identifier(VarianceGuard.GUARD), variances));
     }
 
     @Override

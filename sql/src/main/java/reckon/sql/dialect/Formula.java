@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Operand;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Operand;
+import reckon.sql.text.Token;
 
 /** The arithmetic around the quotients in some SQL. Whatever has no quotient, or is no arithmetic, is a {@link Given}. */
 sealed interface Formula {

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
-import reckon.sql.bind.Restrictions;
-import reckon.sql.script.Fragment;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -80,7 +80,7 @@ record GroupingKeys() implements Mend {
         List<JsonNode> parts = Nodes.all(copy);
         parts.forEach(part -> ((ObjectNode) part).remove(List.of("alias", "query_location", "query_location_length")));
         return Optional.of(copy)
-                .filter(_ -> parts.stream().noneMatch(part -> Restrictions.CHOICES.contains(Nodes.function(part))));
+                .filter(_ -> parts.stream().noneMatch(part -> Calls.CHOICES.contains(Nodes.function(part))));
     }
 
     /** A macro's keys cannot be bound by themselves. */

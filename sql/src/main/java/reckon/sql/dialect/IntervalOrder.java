@@ -12,11 +12,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.script.Fragment;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
 import reckon.sql.script.HidingMacros;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import reckon.sql.Nodes;
-import reckon.sql.Session;
-import reckon.sql.Types;
-import reckon.sql.cast.InstantsToBytes;
+import reckon.sql.builtin.InstantsToBytes;
 import reckon.sql.cast.WrittenCasts;
-import reckon.sql.script.Fragment;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
 import reckon.sql.script.HidingMacros;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -21,10 +21,6 @@ import tools.jackson.databind.JsonNode;
  * <pre>to_json(x)  =>  to_json("in utc"(x))</pre>
  */
 record JsonInstants(Session session) implements Mend {
-    private static final String CALL = "\"in utc\"(";
-
-    static final String MACRO =
-            "CREATE MACRO " + CALL + "x) AS system.main.replace_type(x, NULL::TIMESTAMPTZ, NULL::BLOB)";
 
     private static final String INSTANT = "TIMESTAMP WITH TIME ZONE";
     private static final Set<String> WRITERS = Set.of(
@@ -102,7 +98,7 @@ record JsonInstants(Session session) implements Mend {
                 cast -> Nodes.text(cast.path("type_expr"), "type_name").equalsIgnoreCase("json")
                         && !Nodes.text(cast.path("child"), "class").equals("CONSTANT")
                         && !Nodes.text(cast.path("child"), "function_name").equals("in utc"),
-                " " + CALL,
+                " " + InstantsToBytes.CALL,
                 ")");
     }
 
@@ -115,7 +111,7 @@ record JsonInstants(Session session) implements Mend {
             boolean takesPairs = sql.callAt(call).endsWith("_object");
             int place = ReleasedCalls.followsValue(sql, call) ? 1 : 0;
             if (place == 1 && !takesPairs && !sql.callAt(call - 4).equals("in utc")) {
-                edits.add(new Fragment.Edit(call, call, CALL + ")." + sql.callAt(call)));
+                edits.add(new Fragment.Edit(call, call, InstantsToBytes.CALL + ")." + sql.callAt(call)));
             }
             int first = call + 2;
             for (Fragment value : sql.items(call + 1)) {
@@ -133,7 +129,7 @@ record JsonInstants(Session session) implements Mend {
     private static String inUtc(Fragment value) {
         return value.at(0).is("*") || value.callAt(0).equals("unpack")
                 ? "UNPACK(" + inUtc(value.slice(1, value.size())) + ")"
-                : CALL + withCalls(value) + ")";
+                : InstantsToBytes.CALL + withCalls(value) + ")";
     }
 
     @Override

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Set;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.Token;
+import reckon.sql.database.Session;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,7 +1,7 @@
 package reckon.sql.dialect;
 
 import java.util.List;
-import reckon.sql.script.Fragment;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /** A form that DuckDB computes wrongly and that its plan shows, with an equal one that it gets right. See {@link Mends}. */

@@ -10,13 +10,13 @@ import java.util.function.Function;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.cast.WrittenCasts;
+import reckon.sql.database.Session;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.GeneratedNames;
 import reckon.sql.script.HidingMacros;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
-import reckon.sql.script.Fragment;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Context;
+import reckon.sql.text.Fragment;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 

@@ -5,12 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.script.BuiltInMacros;
+import reckon.sql.database.BuiltInMacros;
+import reckon.sql.database.BuiltIns;
+import reckon.sql.database.Session;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.MacroBody;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.MacroBody;
 
 /**
  * DuckDB drops the order of a macro that is called as a window function. Such a call gets a macro of its own, which takes

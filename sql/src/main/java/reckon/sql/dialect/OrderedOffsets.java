@@ -3,7 +3,7 @@ package reckon.sql.dialect;
 import java.util.List;
 import java.util.stream.IntStream;
 import reckon.sql.Nodes;
-import reckon.sql.script.Fragment;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**

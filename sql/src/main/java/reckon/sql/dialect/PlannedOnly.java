@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import reckon.plan.Expr;
 import reckon.sql.Nodes;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Types;
+import reckon.sql.lower.Context;
 import reckon.sql.lower.PlanReader;
-import reckon.sql.lower.Untranslatable;
 import reckon.sql.lower.WindowReader;
 import tools.jackson.databind.JsonNode;
 

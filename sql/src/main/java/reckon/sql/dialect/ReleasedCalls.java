@@ -19,13 +19,15 @@ import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.bind.Restrictions;
+import reckon.sql.builtin.QuantileMacros;
 import reckon.sql.cast.WrittenCasts;
+import reckon.sql.database.BuiltIns;
+import reckon.sql.database.Types;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
-import reckon.sql.script.Token;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -39,37 +41,6 @@ import tools.jackson.databind.JsonNode;
  * <p>A macro with such a call gets a rewritten twin, which a statement calls instead if its plan has a call that differs.
  */
 public final class ReleasedCalls {
-    private static final String NARROW = "regexp_matches(typeof(%s), '^DECIMAL.(\\d|1[0-8]),\\d+.%s$')";
-    private static final String WIDE = "regexp_matches(typeof(%s), '^DECIMAL.(19|[23]\\d),(\\d|1[0-8])\\)%s$')";
-    private static final String SCALE = "coalesce(TRY_CAST(regexp_extract(typeof(%s), ',(\\d+)', 1) AS INTEGER), 0)";
-    private static final String OR_LIST = "(\\[\\])?";
-
-    /** Each branch must bind for a value of any type. */
-    private static final List<String> OF_UNITS = List.of(
-            "CREATE MACRO \"released text\"(x) AS CAST(x AS VARCHAR)",
-            """
-            CREATE MACRO "exact units"(x) AS CASE WHEN %s THEN CAST(CAST(x AS DECIMAL(38, 18)) \
-            * CAST('1' || repeat('0', %s) AS DECIMAL(19, 0))  AS DECIMAL(38, 0)) END""".formatted(NARROW.formatted("x", ""), SCALE.formatted("x")),
-            """
-            CREATE MACRO "rough units"(x) AS CASE WHEN %s THEN round(CAST(x AS DOUBLE) * power(10, %s)) END""".formatted(WIDE.formatted("x", ""), SCALE.formatted("x")),
-            """
-            CREATE MACRO "whole part"(rough) AS CASE WHEN abs(rough) < 1e12 THEN CAST(trunc(rough * (1 + 1e-15)) AS HUGEINT) END""",
-            """
-            CREATE MACRO "of units"(units, plain) AS \
-            CAST(units AS DECIMAL(20, 0)) * CAST(CAST(power(10, -%s) AS VARCHAR) AS DECIMAL(19, 18))""".formatted(SCALE.formatted("plain")),
-            """
-            CREATE MACRO "released quantile"(plain, exact, rough) AS CASE \
-            WHEN %s THEN cast_to_type("of units"(exact, plain), plain) \
-            WHEN %s THEN coalesce(cast_to_type("of units"("whole part"(CAST(rough AS DOUBLE)), plain), plain), plain) \
-            WHEN %s THEN coalesce(cast_to_type(list_transform(CAST(exact AS DECIMAL(38, 0)[]), \
-            lambda v: "of units"(v, plain)), plain), plain) \
-            WHEN %s THEN CASE WHEN list_max(list_transform(CAST(rough AS DOUBLE[]), lambda v: abs(v))) < 1e12 \
-            THEN cast_to_type(list_transform(CAST(rough AS DOUBLE[]), lambda v: "of units"("whole part"(v), plain)), plain) \
-            ELSE plain END ELSE plain END""".formatted(
-                            NARROW.formatted("plain", ""),
-                            WIDE.formatted("plain", ""),
-                            NARROW.formatted("plain", OR_LIST),
-                            WIDE.formatted("plain", OR_LIST)));
 
     /** By the name that is written. */
     private static final Map<String, String> IN_PLANS = Map.of(
@@ -95,18 +66,6 @@ public final class ReleasedCalls {
     private static final String TWIN = " as released";
 
     private static final Choice ALL = new Choice(Set.copyOf(IN_PLANS.values()), true, false);
-
-    /** What is called instead after a dot, where the start of the value is hard to tell. */
-    private static final List<String> AFTER_A_DOT = List.of(
-            "median(x)",
-            "mad(x)",
-            "quantile_cont(x, q)",
-            "list_median(x)",
-            "list_mad(x)",
-            "list_aggr(x, 'quantile_cont', q)");
-
-    /** Every database has them. */
-    public static final List<String> MACROS = Lists.join(OF_UNITS, Lists.map(AFTER_A_DOT, ReleasedCalls::asMacro));
 
     /** The macros of the pipeline that have a twin. */
     private final Map<String, Definition> twinned = new HashMap<>();
@@ -212,7 +171,7 @@ public final class ReleasedCalls {
         for (int index = 0; index < sql.size(); index++) {
             String function = sql.callAt(index);
             if (twinned.containsKey(function)) {
-                if (choice.twins && !Restrictions.hasColumnList(sql, index)) {
+                if (choice.twins && !Calls.hasColumnList(sql, index)) {
                     edits.add(ofMacro(sql, index, twinned.get(function), choice));
                     index = edits.getLast().last();
                 }
@@ -254,16 +213,6 @@ public final class ReleasedCalls {
         return name.size() == 1 ? "list_" + name.at(0).text().toLowerCase(Locale.ROOT) : "";
     }
 
-    private static String asMacro(String call) {
-        Fragment sql = Fragment.of(call);
-        return "CREATE MACRO " + macroFor(meant(sql, 0)) + (sql.items(1).size() == 1 ? "(x)" : "(x, q)") + " AS "
-                + new ReleasedCalls().text(sql, ALL);
-    }
-
-    private static String macroFor(String function) {
-        return Sql.identifier("released " + function + " of");
-    }
-
     /** As in {@code x.median()}, and not in {@code main.median(x)}. */
     static boolean followsValue(Fragment sql, int call) {
         return sql.at(call - 1).is(".") && !sql.at(call - 2).name().matches("main|system");
@@ -276,7 +225,7 @@ public final class ReleasedCalls {
         boolean isDistinct = sql.at(call + 2).name().matches("distinct|all");
         boolean isOrdered = sql.slice(call, closing).tokens().stream().anyMatch(token -> token.is("order"));
         if (followsValue(sql, call) && last == closing && !isDistinct && !isOrdered) {
-            String macro = macroFor(meant(sql, call));
+            String macro = QuantileMacros.macroFor(meant(sql, call));
             return meant(sql, call).startsWith("list_")
                     ? new Fragment.Edit(
                             call,
@@ -330,21 +279,15 @@ public final class ReleasedCalls {
             return new Fragment.Edit(
                     call,
                     last,
-                    macroFor("list_" + sql.callAt(call)) + "(" + list
+                    QuantileMacros.macroFor("list_" + sql.callAt(call)) + "(" + list
                             + sql.slice(end, close + 1).text());
         }
-        List<String> calls = new ArrayList<>();
-        for (String units : List.of("", "\"exact units\"", "\"rough units\"")) {
-            String argument = meant(sql, call).startsWith("list_")
-                    ? "list_transform(" + value + ", lambda element: " + units + "(element))"
-                    : units + "(" + value + ")";
-            calls.add(whole.text(List.of(new Fragment.Edit(first - call, end - 1 - call, argument))));
-        }
-        if (meant(sql, call).endsWith("mad")) {
-            // Its inner median would not be cut.
-            calls.set(2, "NULL");
-        }
-        return new Fragment.Edit(call, last, "\"released quantile\"(" + String.join(", ", calls) + ")");
+        int start = first - call;
+        String formula = QuantileMacros.formula(
+                meant(sql, call),
+                value,
+                argument -> whole.text(List.of(new Fragment.Edit(start, end - 1 - call, argument))));
+        return new Fragment.Edit(call, last, formula);
     }
 
     private static int endOfValue(Fragment sql, int first) {

@@ -6,8 +6,8 @@ import java.util.function.Predicate;
 import reckon.plan.Lists;
 import reckon.sql.Refusal;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
-import reckon.sql.script.MacroBody;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.MacroBody;
 
 /**
  * Writes out a macro that is called as a window function, which DuckDB allows only while it has one aggregate.

@@ -11,10 +11,10 @@ import java.util.Set;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.GeneratedNames;
-import reckon.sql.script.MacroBody;
-import reckon.sql.script.Operand;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.MacroBody;
+import reckon.sql.text.Operand;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

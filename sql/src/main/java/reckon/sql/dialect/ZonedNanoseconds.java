@@ -3,11 +3,12 @@ package reckon.sql.dialect;
 import java.util.regex.Pattern;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
-import reckon.sql.Session;
-import reckon.sql.Types;
-import reckon.sql.cast.NanosecondCasts;
+import reckon.sql.builtin.NanosecondCasts;
+import reckon.sql.builtin.ZonedMacros;
 import reckon.sql.cast.WrittenCasts;
-import reckon.sql.script.Fragment;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,10 +20,6 @@ import tools.jackson.databind.JsonNode;
  * </pre>
  */
 record ZonedNanoseconds(Session session) implements Mend {
-    /** They stand around a value of any type. */
-    static final String BEFORE = " system.main.replace_type(system.main.replace_type(";
-
-    static final String AFTER = ", NULL::TIMESTAMP_NS, NULL::TIMESTAMP), NULL::TIMESTAMPTZ_NS, NULL::TIMESTAMPTZ)";
 
     private static final String ZONED = "TIMESTAMP_?TZ_NS";
     private static final Pattern MAKES_NANOSECONDS = Pattern.compile("(?i:timestamp(tz)?_ns)|%n");
@@ -54,7 +51,8 @@ record ZonedNanoseconds(Session session) implements Mend {
 
     @Override
     public String rewritten(Fragment sql) {
-        return WrittenCasts.withOperands(session, sql.text(), ZonedNanoseconds::losesNanoseconds, BEFORE, AFTER);
+        return WrittenCasts.withOperands(
+                session, sql.text(), ZonedNanoseconds::losesNanoseconds, ZonedMacros.BEFORE, ZonedMacros.AFTER);
     }
 
     private static boolean losesNanoseconds(JsonNode cast) {

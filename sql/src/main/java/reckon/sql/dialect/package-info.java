@@ -1,2 +1,2 @@
-/** Gives functions the meaning that the manual states, where the embedded DuckDB has another. */
+/** Rewrites the calls whose meaning in the embedded DuckDB is not the one that the manual states. */
 package reckon.sql.dialect;

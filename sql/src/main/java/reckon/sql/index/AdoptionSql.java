@@ -12,19 +12,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Column;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
-import reckon.plan.Receipt.Numbers;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexHistory;
-import reckon.plan.index.KeyColumn;
+import reckon.plan.published.Receipt.Numbers;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.dialect.Clock;
+import reckon.sql.lower.Clock;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
+import reckon.sql.text.Fragment;
 
 /** Writes the pipelines that compute the claims of runs which did not declare an index. */
 public final class AdoptionSql {
@@ -66,7 +65,7 @@ public final class AdoptionSql {
 
     private static String published(String run, String table) {
         return "read_parquet(%s, hive_partitioning = false)"
-                .formatted(Sql.literal(FileReads.PUBLISHED + inAPath(run) + "/" + inAPath(table) + "/*.parquet"));
+                .formatted(Sql.literal(Script.PUBLISHED + inAPath(run) + "/" + inAPath(table) + "/*.parquet"));
     }
 
     /** A path drops or refuses parts that are empty or only dots, so those go into brackets. */

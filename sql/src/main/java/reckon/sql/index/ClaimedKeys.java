@@ -11,20 +11,19 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.IndexHistory.Held;
-import reckon.plan.index.KeyColumn;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.Script;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 
 /**
  * The SQL that reads other runs' claims, for {@code claimed('name')} and for an index's check. Here, as in the files,
@@ -129,7 +128,7 @@ public final class ClaimedKeys {
                 .formatted(each(types, i -> "CAST(%s AS %s) AS %1$s".formatted(key(i), types.get(i))), Claims.HOLDER);
         List<String> parts = new ArrayList<>();
         if (runs.stream().anyMatch(held -> held.claims().hasFiles())) {
-            parts.add(select + "read_parquet(" + Sql.literal(FileReads.PUBLISHED + path) + ")");
+            parts.add(select + "read_parquet(" + Sql.literal(Script.PUBLISHED + path) + ")");
         }
         List<String> values = new ArrayList<>();
         for (Held held : runs) {

@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 import reckon.plan.Lists;
 import reckon.sql.Refusal;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.Script;
-import reckon.sql.script.Token;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Token;
 
 /**
  * What a pipeline's text alone tells of it, for an operator who has no input at hand.
@@ -36,7 +36,7 @@ public record Declarations(
         SortedMap<String, List<String>> indexes = new TreeMap<>();
         SortedMap<String, String> indexedTables = new TreeMap<>();
         for (Definition index : Lists.filter(statements, each -> each.kind() == Definition.Kind.INDEX)) {
-            indexedTables.put(index.key(), IndexStatement.tableOf(index));
+            indexedTables.put(index.key(), index.indexedTable());
             indexes.put(index.key(), Lists.map(index.columns(), name -> name.toLowerCase(Locale.ROOT)));
         }
         Fragment file = Fragment.of(sql);

@@ -13,7 +13,7 @@ import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
-import reckon.sql.dialect.Clock;
+import reckon.sql.lower.Clock;
 
 /** The columns of a pipeline that are computed from values of one kind. */
 final class Derived {

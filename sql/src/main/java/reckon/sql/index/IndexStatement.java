@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import reckon.plan.Column;
+import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory;
-import reckon.plan.index.KeyColumn;
 import reckon.plan.index.Violation;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
-import reckon.sql.script.Fragment;
+import reckon.sql.text.Fragment;
 
 /**
  * Restates {@code CREATE UNIQUE INDEX} as ordinary statements, which are planned, spread and retried like any other: a
@@ -41,10 +41,6 @@ public record IndexStatement(
         return new IndexStatement(index, columns, history, history.possibleViolations(histories.waivers()));
     }
 
-    public static String tableOf(Definition index) {
-        return index.body().at(0).text();
-    }
-
     public static List<Column> columnsOf(Definition index, List<Column> ofTable) {
         return Lists.map(
                 index.columns(),
@@ -52,7 +48,7 @@ public record IndexStatement(
                         .filter(column -> column.name().equalsIgnoreCase(name))
                         .findFirst()
                         .orElseThrow(() -> new Refusal("the table %s has no column %s; it has %s"
-                                .formatted(tableOf(index), name, Sql.commas(ofTable, Column::name)))));
+                                .formatted(index.indexedTable(), name, Sql.commas(ofTable, Column::name)))));
     }
 
     /** Equal values of the remaining types have equal texts and equal bytes in Parquet. No table has a collation. */
@@ -109,7 +105,7 @@ public record IndexStatement(
         return "SELECT %s FROM %s"
                 .formatted(
                         each(columns, i -> Sql.identifier(index.columns().get(i)) + " AS " + key(i)),
-                        Sql.identifier(tableOf(index)));
+                        Sql.identifier(index.indexedTable()));
     }
 
     /** A row for each key that is NULL (kind 0), repeated (1), claimed by n runs (2) or dropped (3). */

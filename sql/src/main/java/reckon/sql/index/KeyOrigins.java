@@ -17,10 +17,10 @@ import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.sql.Limits;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.script.Limits;
+import reckon.sql.database.Session;
 import reckon.sql.write.SqlWriter;
 
 /** Where the keys of an index come from: drawn values are refused, and keys that need no input are computed at once. */

@@ -11,13 +11,12 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.sql.Limits;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
-import reckon.sql.bind.Restrictions;
-import reckon.sql.bind.Steps;
-import reckon.sql.script.Limits;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Types;
+import reckon.sql.text.Calls;
 import tools.jackson.databind.JsonNode;
 
 /** Reads GROUP BY. Grouping sets become a union of one aggregate for each set, over a shared input. */
@@ -66,7 +65,7 @@ record AggregateReader(Context context, JsonNode node) {
     }
 
     private static boolean cannotRepeat(JsonNode expression) {
-        return Restrictions.CHOICES.contains(Nodes.function(expression)) || ExprReader.isNextNumber(expression);
+        return Calls.CHOICES.contains(Nodes.function(expression)) || ExprReader.isNextNumber(expression);
     }
 
     /** The slots are all groups, the calls, and the values of GROUPING(). */

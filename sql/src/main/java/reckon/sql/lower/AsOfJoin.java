@@ -15,8 +15,7 @@ import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.bind.Context;
-import reckon.sql.bind.Steps;
+import reckon.sql.Untranslatable;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -13,8 +13,9 @@ import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.Types;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 

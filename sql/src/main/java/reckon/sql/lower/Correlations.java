@@ -17,8 +17,6 @@ import reckon.plan.Expr.Comparison;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
-import reckon.sql.bind.Context;
-import reckon.sql.bind.Steps;
 
 /**
  * Turns simple correlated subqueries into direct joins. DuckDB computes a subquery once for each distinct value of the

@@ -10,16 +10,13 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Expr;
 import reckon.plan.Expr.Comparison;
 import reckon.plan.Type;
+import reckon.sql.Limits;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
-import reckon.sql.bind.Restrictions;
-import reckon.sql.cast.ComparedTexts;
-import reckon.sql.dialect.Clock;
-import reckon.sql.dialect.WindowDraws;
-import reckon.sql.script.Limits;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Types;
+import reckon.sql.text.Calls;
 import reckon.sql.write.CastWriter;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -72,7 +69,7 @@ public record ExprReader(
 
     public Expr read(JsonNode node) {
         if (depth > Limits.EXPRESSION_DEPTH) {
-            throw Restrictions.tooDeep();
+            throw Limits.tooDeep();
         }
         return context.constants().fold(new ExprReader(context, slots, numbers, depth + 1).translate(node));
     }
@@ -114,8 +111,8 @@ public record ExprReader(
     private Expr cast(JsonNode node) {
         Expr input = operand(node, 0);
         Type to = Types.of(node);
-        if (ComparedTexts.isMarked(node)) {
-            input = ComparedTexts.guarded(input, node);
+        if (MarkedCasts.isMarked(node)) {
+            input = MarkedCasts.guarded(input, node);
         }
         return input.type().equals(to)
                 ? input
@@ -184,7 +181,7 @@ public record ExprReader(
             return fromJson(function, operands(node), result);
         }
         List<Expr> arguments = Fractions.restored(node, operands(node), context.constants());
-        return new Expr.Call(function, arguments, result, Restrictions.CHOICES.contains(function));
+        return new Expr.Call(function, arguments, result, Calls.CHOICES.contains(function));
     }
 
     /** Dates and times are taken out as text, so that a cast of ours reads them. */

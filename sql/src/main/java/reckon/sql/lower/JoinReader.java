@@ -12,7 +12,7 @@ import reckon.plan.Rel.JoinKind;
 import reckon.plan.Type;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.bind.Context;
+import reckon.sql.Untranslatable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads joins, also those that DuckDB makes of subqueries. */

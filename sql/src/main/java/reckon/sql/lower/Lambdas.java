@@ -6,7 +6,8 @@ import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.sql.Nodes;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Types;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 

@@ -10,7 +10,7 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /**
  * {@code Filter(mark, MARK join)} becomes a SEMI join, and {@code Filter(NOT mark, MARK join)} an ANTI join if the mark

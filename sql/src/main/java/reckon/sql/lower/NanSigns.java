@@ -7,9 +7,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
-import reckon.sql.cast.FoldedComparisons;
-import reckon.sql.script.Fragment;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Session;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -82,7 +82,8 @@ public final class NanSigns {
 
     private static Stream<List<String>> nansOf(JsonNode formula, Session session) {
         try {
-            return FoldedComparisons.alone(session, formula)
+            return session
+                    .alone(formula)
                     .map(query -> NAN.matcher(String.valueOf(session.evaluate(query)))
                             .results()
                             .map(MatchResult::group)

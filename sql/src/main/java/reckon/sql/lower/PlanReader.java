@@ -16,9 +16,8 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.sql.Nodes;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
-import reckon.sql.bind.Steps;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Types;
 import tools.jackson.databind.JsonNode;
 
 /** Lowers DuckDB's unoptimised plan of one statement to our operators. Whatever it does not know is refused by name. */

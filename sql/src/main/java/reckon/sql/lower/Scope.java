@@ -12,7 +12,6 @@ import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.sql.Nodes;
-import reckon.sql.bind.Context;
 import tools.jackson.databind.JsonNode;
 
 /** The input of an operator, which grows a column wherever DuckDB takes an expression and our operator a column. */

@@ -11,7 +11,6 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
-import reckon.sql.bind.Context;
 import tools.jackson.databind.JsonNode;
 
 /** Reads UNION, INTERSECT and EXCEPT. */

@@ -19,8 +19,8 @@ import reckon.plan.WindowCall.Exclusion;
 import reckon.plan.WindowCall.Frame;
 import reckon.plan.WindowCall.Unit;
 import reckon.sql.Nodes;
-import reckon.sql.Types;
-import reckon.sql.bind.Context;
+import reckon.sql.Untranslatable;
+import reckon.sql.database.Types;
 import tools.jackson.databind.JsonNode;
 
 /** Reads window functions: one operator for each distinct PARTITION BY and ORDER BY, in the order written. */

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
-import reckon.sql.Databases;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
+import reckon.sql.database.Databases;
+import reckon.sql.database.Session;
 
 /**
  * How two sets of outputs differ. A set is a folder with one subfolder of Parquet files for each table. Equal tables

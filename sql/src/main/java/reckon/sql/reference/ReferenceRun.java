@@ -18,18 +18,18 @@ import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.index.Histories;
 import reckon.plan.index.Violation;
-import reckon.sql.Databases;
 import reckon.sql.DeclaredOrder;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
 import reckon.sql.bind.Restrictions;
-import reckon.sql.cast.StrictCasts;
+import reckon.sql.database.Databases;
+import reckon.sql.database.Session;
+import reckon.sql.database.StrictCasts;
 import reckon.sql.index.ClaimedKeys;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
 import reckon.sql.script.HidingMacros;
 import reckon.sql.script.Script;
+import reckon.sql.script.Variables;
 
 /**
  * Runs a pipeline in one DuckDB process, as written but for where its paths start. It shares no plan or operator
@@ -125,7 +125,7 @@ public record ReferenceRun(
             kind = ReckonException.Kind.DATA;
             Set<String> mentioned = Definition.mentionedIn(definitions);
             for (Session each : List.of(session, empty)) {
-                each.setVariables(Restrictions.asSpelled(variables, definitions));
+                each.setVariables(Variables.asSpelled(variables, definitions));
                 each.execute(nextNumber());
             }
             ReferenceStatements statements = new ReferenceStatements(
@@ -204,7 +204,7 @@ public record ReferenceRun(
         if (!hasFilename) {
             return call;
         }
-        String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
+        String prefix = Sql.literal(spec.published() ? Script.PUBLISHED : "");
         return "(SELECT * REPLACE (" + prefix + " || " + column + "[length(" + Sql.literal(root) + ") + 1:] AS "
                 + column + ") FROM " + call + ")";
     }

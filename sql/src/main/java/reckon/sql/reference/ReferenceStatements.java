@@ -13,28 +13,29 @@ import reckon.plan.SourceSpec;
 import reckon.plan.index.Histories;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
 import reckon.sql.bind.Checks;
-import reckon.sql.bind.Context;
 import reckon.sql.bind.ErrorCalls;
+import reckon.sql.bind.FileReads;
 import reckon.sql.cast.CastTrial;
 import reckon.sql.cast.ComparedTexts;
 import reckon.sql.cast.CutConstants;
 import reckon.sql.cast.HiddenCasts;
 import reckon.sql.cast.NestedTimes;
-import reckon.sql.cast.StrictCasts;
 import reckon.sql.cast.WrittenCasts;
+import reckon.sql.database.Session;
+import reckon.sql.database.StrictCasts;
+import reckon.sql.database.Types;
 import reckon.sql.dialect.Mends;
 import reckon.sql.dialect.PlannedOnly;
 import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.lower.AsOfJoin;
+import reckon.sql.lower.Context;
+import reckon.sql.lower.MarkedCasts;
 import reckon.sql.script.Definition;
-import reckon.sql.script.FileReads;
-import reckon.sql.script.Fragment;
 import reckon.sql.script.GeneratedNames;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -107,7 +108,7 @@ final class ReferenceStatements {
 
     /** Even constant keys are compared in SQL, and none are stored. */
     void checkIndex(Definition index, Histories histories) {
-        ReferenceTable table = new ReferenceTable(session, IndexStatement.tableOf(index));
+        ReferenceTable table = new ReferenceTable(session, index.indexedTable());
         IndexStatement.of(index, table.columns(), histories).check(false).forEach(check -> execute(check, true));
     }
 
@@ -147,7 +148,7 @@ final class ReferenceStatements {
                 NestedTimes.requireGuarded(empty.plan(query, 0), Context.forConstants(session), false);
             }
             Optional<String> guarded =
-                    ComparedTexts.anyMarkedIn(plan.get()) ? compared.withGuards(query) : Optional.of(query);
+                    MarkedCasts.anyMarkedIn(plan.get()) ? compared.withGuards(query) : Optional.of(query);
             if ((!guardsTimes || guarded.isEmpty()) && (once || definition.kind() != Definition.Kind.VIEW)) {
                 CastTrial.run(session, plan.get(), table -> overFiles(table, definition));
             }

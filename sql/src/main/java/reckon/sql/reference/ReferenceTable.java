@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
-import reckon.sql.PublishedTypes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.database.Session;
+import reckon.sql.database.Types;
 import reckon.sql.write.ExprWriter;
+import reckon.sql.write.PublishedTypes;
 
 /** Writes a table of the reference run, and proves that the file lost nothing, so that it can judge other writers. */
 record ReferenceTable(Session session, String name) {

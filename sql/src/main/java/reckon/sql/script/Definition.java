@@ -7,7 +7,8 @@ import java.util.stream.Collectors;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.Sql;
-import reckon.sql.cast.TimeGuards;
+import reckon.sql.builtin.TimeGuards;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -68,7 +69,7 @@ public record Definition(Kind kind, String name, List<String> columns, boolean r
     }
 
     /** Differs between the statements of a file. */
-    int place() {
+    public int place() {
         return body.at(0).start();
     }
 
@@ -85,5 +86,17 @@ public record Definition(Kind kind, String name, List<String> columns, boolean r
     public String select(String query) {
         return "SELECT * FROM (" + query + "\n) statement"
                 + (columns.isEmpty() ? "" : "(" + Sql.commas(columns, Sql::identifier) + ")");
+    }
+
+    public boolean isTableOrView() {
+        return switch (kind) {
+            case VIEW, TEMP_TABLE, TABLE -> true;
+            case MACRO, CHECK, INDEX -> false;
+        };
+    }
+
+    /** Of an index. */
+    public String indexedTable() {
+        return body.at(0).text();
     }
 }

@@ -10,11 +10,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reckon.plan.Format;
+import reckon.plan.SourceSpec;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Session;
 import reckon.sql.Sql;
-import reckon.sql.dialect.BuiltIns;
+import reckon.sql.database.BuiltIns;
+import reckon.sql.database.Session;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
+import reckon.sql.text.MacroBody;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -61,7 +67,7 @@ public final class GeneratedNames {
     public static Definition beforeBinding(Definition written, Session session) {
         if (written.kind() != Definition.Kind.MACRO) {
             return written.withEdits(
-                    new GeneratedNames(written.body(), session, Set.of(), FileReads::mayBeIn).aliases());
+                    new GeneratedNames(written.body(), session, Set.of(), GeneratedNames::mayReadFiles).aliases());
         }
         Fragment macro = Fragment.of(written.body().text());
         List<Fragment.Edit> edits = new ArrayList<>();
@@ -120,7 +126,7 @@ public final class GeneratedNames {
     }
 
     private static boolean isRewritten(Fragment column) {
-        return FileReads.mayBeIn(column)
+        return mayReadFiles(column)
                 || IntStream.range(0, column.size())
                         .mapToObj(column::callAt)
                         .anyMatch(function -> function.contains(" ")
@@ -260,5 +266,14 @@ public final class GeneratedNames {
             case "SUBQUERY" -> hasOwnStar(node.path("child"));
             default -> node.valueStream().anyMatch(GeneratedNames::hasOwnStar);
         };
+    }
+
+    /** Without the parser, a file's name can be a mere text. */
+    private static boolean mayReadFiles(Fragment sql) {
+        return sql.tokens().stream().anyMatch(token -> token.is("from"))
+                && sql.tokens().stream()
+                        .anyMatch(token -> token.name().equals(SourceSpec.Table.FUNCTION)
+                                || Format.readBy(token.name()).isPresent()
+                                || Format.ofTableNamed(token.text()).isPresent());
     }
 }

@@ -10,8 +10,11 @@ import java.util.stream.Stream;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.bind.Restrictions;
-import reckon.sql.dialect.BuiltIns;
+import reckon.sql.database.BuiltIns;
+import reckon.sql.text.Calls;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.MacroBody;
+import reckon.sql.text.Token;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -166,7 +169,7 @@ public final class HidingMacros {
 
     private static boolean isAlias(Fragment sql, int name) {
         Token before = sql.at(name - 1);
-        return Restrictions.hasColumnList(sql, name)
+        return Calls.hasColumnList(sql, name)
                 || (!before.name().isEmpty()
                         && startsTable(sql, name - 1)
                         && (before.kind() == Token.Kind.QUOTED_NAME || !BuiltIns.isKeyword(before.name())));

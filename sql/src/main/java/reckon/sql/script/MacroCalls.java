@@ -10,7 +10,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import reckon.plan.Lists;
 import reckon.sql.Nodes;
-import reckon.sql.Session;
+import reckon.sql.database.Session;
+import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -10,12 +10,18 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reckon.plan.Lists;
+import reckon.sql.Limits;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
-import reckon.sql.index.IndexStatement;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
+import reckon.sql.text.Token;
 
 /** Splits a pipeline file into statements, and reads what each one defines. */
 public final class Script {
+    /** How a path starts that reads the tables of earlier runs. */
+    public static final String PUBLISHED = "published/";
+
     private static final Set<String> QUERY_WORDS = Set.of("select", "from", "with", "values", "pivot", "unpivot");
     private static final Pattern FOLDER_NAME = Pattern.compile("[\\p{L}\\p{N}_]([\\p{L}\\p{N}_ .-]*[\\p{L}\\p{N}_])?");
     private static final int FOLDER_NAME_BYTES = 128;
@@ -57,7 +63,7 @@ public final class Script {
     }
 
     private static void checkIndex(Definition index, List<Definition> all) {
-        String name = IndexStatement.tableOf(index);
+        String name = index.indexedTable();
         Definition table = null;
         for (Definition other : all) {
             if (other.kind() == Definition.Kind.INDEX
@@ -66,7 +72,7 @@ public final class Script {
                 throw new Refusal(
                         index.line(), "the index " + index.key() + " is already defined at line " + other.line());
             }
-            table = Names.isTableOrView(other) && other.name().equalsIgnoreCase(name) ? other : table;
+            table = other.isTableOrView() && other.name().equalsIgnoreCase(name) ? other : table;
         }
         if (table == null || table.place() > index.place()) {
             throw new Refusal(index.line(), "an index must follow the last statement that creates its table, " + name);

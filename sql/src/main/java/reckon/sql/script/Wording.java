@@ -9,7 +9,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import reckon.sql.bind.Restrictions;
+import reckon.sql.text.Fragment;
+import reckon.sql.text.Lexer;
 
 /** What the text of a pipeline that binds says, apart from its layout. */
 public final class Wording {
@@ -48,7 +49,7 @@ public final class Wording {
             for (int index = 0; index < body.size(); index++) {
                 if (body.callAt(index).equals("getvariable")) {
                     String name = body.at(index + 2).text().toLowerCase(Locale.ROOT);
-                    Restrictions.variable(variables, name).ifPresent(value -> read.put(name, value));
+                    Variables.variable(variables, name).ifPresent(value -> read.put(name, value));
                 }
             }
         }

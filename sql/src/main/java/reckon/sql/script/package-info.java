@@ -1,2 +1,2 @@
-/** The text of a pipeline: its tokens, statements, names and macros. */
+/** A pipeline's statements, with their variables, macros and generated names. */
 package reckon.sql.script;

@@ -10,15 +10,12 @@ import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
-import reckon.sql.Types;
-import reckon.sql.cast.WholeText;
+import reckon.sql.builtin.LostDigits;
+import reckon.sql.builtin.WholeText;
+import reckon.sql.database.Types;
 
 /** Writes casts so that each text in the value is read to its end, as {@link WholeText} says, however deep it lies. */
 public final class CastWriter {
-    public static final String COMPLAINT = "(a spreadsheet has dropped its last digits) ";
-
-    /** What follows a text in a call of regexp_replace that spoils an id in a spreadsheet's notation. */
-    public static final String LOST_DIGITS = ", '^\\s*-?\\d\\.\\d{1,9}E\\+(1[1-9]|[2-9]\\d)', '" + COMPLAINT + "\\0')";
 
     private CastWriter() {}
 
@@ -46,7 +43,7 @@ public final class CastWriter {
 
     /** A spreadsheet makes 1.23457E+17 of a long id. A column is spared the pattern unless it has such an exponent. */
     private static String withAllDigits(String text, boolean isColumn) {
-        String guarded = "regexp_replace(" + text + LOST_DIGITS;
+        String guarded = "regexp_replace(" + text + LostDigits.ARGUMENTS;
         return isColumn ? "CASE WHEN contains(%1$s, '+') THEN %2$s ELSE %1$s END".formatted(text, guarded) : guarded;
     }
 

@@ -15,9 +15,8 @@ import reckon.plan.Raising;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.sql.Sql;
-import reckon.sql.cast.TimeGuards;
-import reckon.sql.dialect.ReleasedFunctions;
-import reckon.sql.lower.EqualValues;
+import reckon.sql.builtin.ReleasedFunctions;
+import reckon.sql.builtin.TimeGuards;
 
 /** Writes expressions. Each result can stand as an operand without further parentheses. */
 public record ExprWriter(int taskIndex) {

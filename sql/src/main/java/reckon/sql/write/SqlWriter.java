@@ -16,11 +16,8 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
-import reckon.sql.Databases;
 import reckon.sql.Sql;
-import reckon.sql.lower.EqualValues;
-import reckon.sql.lower.FirstRows;
-import reckon.sql.lower.LongLists;
+import reckon.sql.database.Databases;
 
 /**
  * Writes a tree of operators as one SELECT for DuckDB, with exactly the plan's types. Columns are named by

@@ -5,7 +5,7 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.sql.Sql;
-import reckon.sql.Types;
+import reckon.sql.database.Types;
 
 /**
  * Gives a struct's fields the names that the plan has for them, where they become text. DuckDB takes {@code {Id: x}} and

@@ -25,9 +25,9 @@ import reckon.plan.Rel.JoinKind;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
+import reckon.sql.Limits;
 import reckon.sql.SampleTables;
 import reckon.sql.Workbench;
-import reckon.sql.script.Limits;
 
 public class BinderTest {
     private static Workbench bench;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.sql.Session;
+import reckon.sql.database.Session;
 
 class RebindingTest {
     @ParameterizedTest

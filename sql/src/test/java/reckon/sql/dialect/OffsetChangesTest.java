@@ -32,9 +32,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reckon.sql.Databases;
-import reckon.sql.Session;
 import reckon.sql.Workbench;
+import reckon.sql.database.Databases;
+import reckon.sql.database.Session;
 import reckon.sql.reference.ReferenceRun;
 
 /** The functions of time around past changes of offset, as planned and in the reference, against {@code java.time}. */

@@ -26,10 +26,10 @@ import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.plan.WindowCall.Bound;
 import reckon.plan.WindowCall.BoundKind;
-import reckon.sql.Databases;
-import reckon.sql.Session;
 import reckon.sql.Sql;
 import reckon.sql.Workbench;
+import reckon.sql.database.Databases;
+import reckon.sql.database.Session;
 
 /** The shapes that only the planner makes; the round trips cover the binder's. */
 class SqlWriterTest {

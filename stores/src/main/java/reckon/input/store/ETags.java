@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
-import reckon.plan.night.FileRead;
+import reckon.plan.FileRead;
 
 /**
  * What an ETag says of the bytes that a run did not read. In many stores it is the MD5 of the content, or of the MD5s of

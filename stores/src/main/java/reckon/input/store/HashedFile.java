@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import reckon.parquet.ByteRange;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
-import reckon.plan.night.FileRead;
 
 /** A file that hashes what is read of it. */
 public final class HashedFile implements OpenFile {

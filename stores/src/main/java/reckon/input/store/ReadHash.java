@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
-import reckon.plan.night.FileRead;
+import reckon.plan.FileRead;
 
 /**
  * The CRC-32C of the parts of a file that were read. A CRC is linear, so each part is summed where it was read, while

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import reckon.parquet.RandomAccess;
-import reckon.plan.night.FileRead;
+import reckon.plan.FileRead;
 
 class ReadHashTest {
     private record InMemory(byte[] bytes) implements RandomAccess {
