@@ -35,8 +35,7 @@ These are the refusals in the lives that `NeighboursTest` had before the rule, e
 | Two regions of one template, through three common edits | 1 | 4 |
 | Three pipelines that join in turn, with series of their own, and all get one new table | 2 | 9 |
 
-A pattern now counts before the index's first night, which overturns the last paragraph of [an earlier entry](bugs/advised-skip-stops-the-next-night.md), and takes its risk:
-whoever skips `night-*`, runs the old file once more and begins the index under `fix-1` can bill that night again. The next `night-…` key is then refused for all those nights.
+At first a pattern also counted before the index's first night. That reopened the second bill of [an earlier entry](bugs/advised-skip-stops-the-next-night.md), and [was taken back](checks-of-bills-in-0.16.0.md).
 A twin is still not seen if its key does not match the pattern, if it was skipped by key before this release, or if it comes before the index's first night.
 
 ## A series for each night

@@ -98,9 +98,21 @@ final class GapJudge {
                     .takeWhile(skip -> !namesTheSubmission(skip.scope(), run))
                     .anyMatch(skip -> skip.scope() != null && holds(skip, run));
         }
-        return (wasPassed(run) && (!skips.isEmpty() || !matching.isEmpty() || neededNoSkip(run)))
+        return (wasPassed(run) && (!skips.isEmpty() || !ofOthers.isEmpty() || neededNoSkip(run)))
                 || skips.stream().anyMatch(skip -> holds(skip, run))
-                || ofOthers.stream().anyMatch(scope -> own.isNoCloserTo(Look.of(run), scope));
+                || ofOthers.stream().anyMatch(scope -> own.isNoCloserTo(Look.of(run), scope) && isConfirmed(scope, run));
+    }
+
+    /**
+     * Whether more than the skip shows that the pattern is not that of the pipeline's own keys: it has had a night under
+     * another key, perhaps in another month's series, or the two pipelines have skipped each other.
+     */
+    private boolean isConfirmed(Amendment.Scope scope, Run run) {
+        if (nights.isEmpty()) {
+            return gaps.indexesOf(run).stream().anyMatch(gaps::isSetApartFrom);
+        }
+        return lastAsCloseTo(run).isPresent()
+                || (own.drewAs(scope) && gaps.lastDeclaring(night -> night.drewAs(scope)).isPresent());
     }
 
     /** A pattern that the index's own nights have too was given for the pipeline's own past, and names nobody else. */
@@ -127,10 +139,12 @@ final class GapJudge {
 
     /** By a night that was as like the run as the pipeline is, so that small edits do not add up to a new question. */
     private boolean wasPassed(Run run) {
-        return isBefore(
-                run,
-                lastAsClose.computeIfAbsent(
-                        Look.of(run), look -> gaps.lastDeclaring(night -> own.isNoCloserTo(look, night))));
+        return isBefore(run, lastAsCloseTo(run));
+    }
+
+    private Optional<Run> lastAsCloseTo(Run run) {
+        return lastAsClose.computeIfAbsent(
+                Look.of(run), look -> gaps.lastDeclaring(night -> own.isNoCloserTo(look, night)));
     }
 
     /** Up to stored format 5, a night passed without one. If any other has, a restore has lost the skip or an adoption. */

@@ -111,6 +111,16 @@ public record Gaps(PublishedRuns published, String index) {
                 : published.indexes().declaredBy(run.key());
     }
 
+    /** Whether each index has skipped a run of the other, and no run has claims in both. */
+    boolean isSetApartFrom(String other) {
+        return !published.indexes().beside(index).contains(other) && hasSkipped(index, other) && hasSkipped(other, index);
+    }
+
+    private boolean hasSkipped(String skipping, String skipped) {
+        return published.indexes().skipsIn(skipping).keySet().stream()
+                .anyMatch(key -> published.indexes().declaredBy(key).contains(skipped));
+    }
+
     List<Amendment.Scope> scopesWithPatterns() {
         return published.indexes().skipsIn(index).values().stream()
                 .flatMap(List::stream)

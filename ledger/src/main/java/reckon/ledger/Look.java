@@ -80,17 +80,25 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
     /** Likewise for the text of a pipeline, which may leave its series open. */
     boolean isNoCloserTo(Look run, Amendment.Scope text) {
         Set<String> its = inLowerCase(text.tables());
-        boolean mayNameTheseSeries = Lists.join(named(), drawn).stream()
+        return isNoCloserTo(
+                run,
+                hasOnlySeriesOf(text)
+                        ? new Look(its, series, prefixes, drawn, text.indexes())
+                        : new Look(its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
+    }
+
+    /** Whether this is a numbered run of that text, under whichever of its series. */
+    boolean drewAs(Amendment.Scope text) {
+        return tables.equals(inLowerCase(text.tables())) && !named().isEmpty() && hasOnlySeriesOf(text);
+    }
+
+    private boolean hasOnlySeriesOf(Amendment.Scope text) {
+        return Lists.join(named(), drawn).stream()
                 .allMatch(name -> text.series().contains(name)
                         || text.seriesPrefixes().stream().anyMatch(name::startsWith)
                         || (prefixes.contains(name)
                                 && Lists.join(text.series(), text.seriesPrefixes()).stream()
                                         .anyMatch(written -> written.startsWith(name))));
-        return isNoCloserTo(
-                run,
-                mayNameTheseSeries
-                        ? new Look(its, series, prefixes, drawn, text.indexes())
-                        : new Look(its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
     }
 
     private Set<String> tablesBeyond(Look other) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Run.State;
@@ -484,6 +485,43 @@ class IndexRulesTest {
         ledger.publish("february-1", pipeline(tables, "INV", day("3")));
         ledger.publish("january-late", pipeline(tables, "OLD"));
         refuse(pipeline(tables, "INV", day("4")), "1 run(s)", "--run january-late");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fees, OLD, INV", "invoices fees, OLD, INV", "invoices, FEE, FEE"})
+    void aPatternWaitsForItsOwnPipelinesNightInASharedIndex(String names, String oldSeries, String series) {
+        List<String> tables = List.of(names.split(" ", -1));
+        RunProfile old = pipeline(tables, oldSeries);
+        bill("monday", declares(day("1")));
+        ledger.publish("fees-1", old);
+        skip("fees-1", pipeline(tables, series, day("2")), "fees-*");
+        ledger.publish("fees-2", old);
+        refuse(pipeline(tables, series, day("2")), "1 run(s)", "--run fees-2");
+    }
+
+    @Test
+    void aSkipOfItsOwnPastDoesNotStandInForALostAdoption() {
+        bill("night-1", declares());
+        skip("night-1", declares(day("2")), "night-*");
+        bill("night-2", profile(null, AGAIN));
+        amend(List.of(new Amendment.Adopted("night-2", day("2"))));
+        bill("night-3", declares(day("3")));
+        loseTheAmendments();
+        skip("night-1", declares(day("2")), "night-*");
+        refuse(declares(day("2")), "1 run(s)", "--run night-2");
+    }
+
+    @Test
+    void aPatternOutlastsTheMonthsOfASharedSeries() {
+        List<String> tables = List.of("invoices");
+        List<String> fees = List.of("invoices", "fees");
+        ledger.publish("fees-1", pipeline(fees, "INV-1", IDS));
+        var scope = new Amendment.Scope("fees-*", tables, List.of(), List.of("INV-"), List.of("days"));
+        amend(indexes().skipsOf(ledger.run("fees-1"), scope));
+        ledger.publish("night-1", pipeline(tables, "INV-1", day("1")));
+        skip("night-1", pipeline(fees, "INV-1", IDS), "night-*");
+        ledger.publish("fees-2", pipeline(fees, "INV-2", IDS));
+        ledger.publish("night-2", pipeline(tables, "INV-2", day("2")));
     }
 
     @Test

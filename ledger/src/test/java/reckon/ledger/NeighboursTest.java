@@ -87,7 +87,9 @@ class NeighboursTest {
         assertThat(refusalOf("night-3", night)).doesNotContain("night-*");
         skipAsAdvised("--run night-*", night);
         run("night-2", "invoices", "", "");
-        assertThat(refusalOf("night-3", night)).contains("1 run(s)", "--run night-2");
+        for (String key : List.of("night-3", "fix-1")) {
+            assertThat(refusalOf(key, night)).contains("1 run(s)", "--run night-2");
+        }
     }
 
     @Test

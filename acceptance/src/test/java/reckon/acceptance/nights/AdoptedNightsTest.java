@@ -11,6 +11,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** A run that declared no index gets claims only on an operator's word, and only those of what it billed. */
 @ExtendWith(Office.Opener.class)
@@ -234,10 +235,15 @@ class AdoptedNightsTest {
     }
 
     @Test
-    void aPatternCoversRunsBeforeTheFirstNight() {
+    void aPatternCoversNoRunBeforeTheFirstNight() {
         office.publish("fees-1", LINES);
         office.adoptRuns(LINES + ON_IDS, "fees-*", "--skip").expect(0);
         office.publish("fees-2", LINES);
+        String error = office.submit("first", LINES + ON_IDS).path("error").asString("");
+        ExpectedToFail.because(
+                "it may be the pattern of the pipeline's own old nights",
+                () -> assertThat(error).doesNotContain(office.key("fees-2")));
+        office.adoptRuns(LINES + ON_IDS, "fees-*", "--skip").expect(0);
         office.publish("first", LINES + ON_IDS);
     }
 
