@@ -324,6 +324,10 @@ class IndexTest {
             strings = {
                 "strftime(now(), '%Y-%m')",
                 "now()::DATE",
+                "system.main.now()",
+                "system.now()",
+                "system.main.ago(INTERVAL 1 DAY)",
+                "(FROM unnest([system.main.now()]))",
                 "(to_timestamp(a) < now())",
                 "date_trunc(a::VARCHAR, now())",
                 "least(greatest(now() - to_timestamp(a) - INTERVAL 30 DAY, INTERVAL 0 DAY), INTERVAL 60 DAY)"
@@ -347,6 +351,7 @@ class IndexTest {
     @ValueSource(
             strings = {
                 "SELECT a || u AS k FROM billed, unnest([uuid()]) r(u)",
+                "SELECT a || u AS k FROM billed, unnest([system.main.uuid()]) r(u)",
                 "FROM range((random() * 9)::INTEGER, 10) r(k)",
                 "SELECT sum(a) FILTER (random() < 0.5) AS k FROM billed",
                 "SELECT sum(a) FILTER (random() < 0.5) OVER () AS k FROM billed",
@@ -355,6 +360,12 @@ class IndexTest {
             })
     void aRandomValueIsFollowedThroughEveryOperand(String query) {
         assertThatThrownBy(() -> bind(onQuery(query), "UTC")).hasMessageContaining("random or uuid");
+    }
+
+    @Test
+    void aTransactionsNumberIsNoKey() {
+        assertThatThrownBy(() -> bind(onQuery("SELECT a || txid_current() AS k FROM billed"), "UTC"))
+                .hasMessageContaining("txid_current is not supported");
     }
 
     @Test

@@ -198,12 +198,13 @@ public final class Binder {
 
         private static void bindMarked(StatementBinder binder, Definition statement) {
             try {
-                binder.bind(statement);
+                binder.bind(statement.withEdits(Clock.unqualified(statement.body(), Restrictions.CHOICES)));
             } catch (Refusal _) {
                 throw new Refusal(
                         "an indexed table is computed from a constant that has the instant of the run, random or"
                                 + " uuid, such as a table function's argument or a macro's default, so a second bill could have another key. "
-                                + KeyOrigins.FOR_A_PERIOD);
+                                + KeyOrigins.FOR_A_PERIOD
+                                + ". If it only chooses rows, write it in the WHERE clause itself");
             }
         }
 

@@ -25,11 +25,11 @@ public final class Restrictions {
     /** These act while they are bound, or leave no trace in the plan. */
     private static final Pattern REFUSED_AS_WRITTEN = Pattern.compile(
             "read_(n?d?json.*|text|blob|duckdb|single_.*|xlsx)|parquet_(.*metadata|schema|bloom_probe)|sniff_csv"
-                    + "|current_setting|getenv|query|json_execute_serialized_sql|json_serialize_plan"
+                    + "|current_setting|txid_current|getenv|query|json_execute_serialized_sql|json_serialize_plan"
                     + "|(en|dis)able_(logging|profiling)|arrow_scan.*|.*_external_resource(_type)?");
 
     private static final Pattern ENVIRONMENT = Pattern.compile(
-            "current_(connection_id|query|query_id|transaction_id)|txid_current|(next|curr|set)val|setseed|sleep_ms"
+            "current_(connection_id|query|query_id|transaction_id)|(next|curr|set)val|setseed|sleep_ms"
                     + "|alias|stats|vector_type|write_log");
 
     private static final Pattern SORTING = Pattern.compile("(arg_?)?(min|max)(_by|_null|_nulls_last)?|least|greatest"

@@ -64,7 +64,8 @@ public final class KeyOrigins {
     /** For steps that were bound with a marked clock. */
     public void refuseMarked(List<Column> keys) {
         for (Column key : Lists.filter(keys, Derived.fromMarks(steps)::contains)) {
-            throw new Refusal(unsteady(key.name(), "the instant of the run") + ". " + FOR_A_PERIOD);
+            throw new Refusal(unsteady(key.name(), "the instant of the run") + ". " + FOR_A_PERIOD
+                    + ". If now() only filters a recursive statement, filter in an earlier view");
         }
     }
 

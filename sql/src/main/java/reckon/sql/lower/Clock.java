@@ -94,6 +94,15 @@ public record Clock(Instant admitted, boolean isMarked) {
                 .toList();
     }
 
+    /** Takes the schema from such calls as {@code system.main.now()}, which would pass by the {@link #macros}. */
+    public static List<Fragment.Edit> unqualified(Fragment query, Set<String> draws) {
+        return IntStream.range(0, query.size())
+                .filter(at -> FUNCTIONS.containsKey(query.callAt(at)) || draws.contains(query.callAt(at)))
+                .filter(at -> query.at(at - 1).is(".") && query.at(at + 2).is(")"))
+                .mapToObj(at -> new Fragment.Edit(query.startOfName(at), at, Sql.identifier(query.callAt(at))))
+                .toList();
+    }
+
     public String sql() {
         return SqlWriter.expression(as(Kind.TIMESTAMPTZ), 0);
     }
