@@ -30,7 +30,7 @@ Three pipelines that all gain one table still take nine commands. Sparing them n
 
 ## Keys
 
-51 unsound keys and 28 sound pipelines went through `explain` on a cluster, and the surprising ones through 0.15.0 too. Six of them failed for the tester's own SQL or for limits that have nothing to do with keys.
+51 unsound keys and 28 sound pipelines went through `explain` on a cluster, and the surprising ones through 0.15.0 too. Twelve of them failed for the tester's own SQL or for limits that have nothing to do with keys.
 
 | Finding | In 0.15.0 | Now |
 |---|---|---|

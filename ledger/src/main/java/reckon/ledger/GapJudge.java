@@ -100,7 +100,8 @@ final class GapJudge {
         }
         return (wasPassed(run) && (!skips.isEmpty() || !ofOthers.isEmpty() || neededNoSkip(run)))
                 || skips.stream().anyMatch(skip -> holds(skip, run))
-                || ofOthers.stream().anyMatch(scope -> own.isNoCloserTo(Look.of(run), scope) && isConfirmed(scope, run));
+                || ofOthers.stream()
+                        .anyMatch(scope -> own.isNoCloserTo(Look.of(run), scope) && isConfirmed(scope, run));
     }
 
     /**
@@ -112,7 +113,8 @@ final class GapJudge {
             return gaps.indexesOf(run).stream().anyMatch(gaps::isSetApartFrom);
         }
         return lastAsCloseTo(run).isPresent()
-                || (own.drewAs(scope) && gaps.lastDeclaring(night -> night.drewAs(scope)).isPresent());
+                || (own.drewAs(scope)
+                        && gaps.lastDeclaring(night -> night.drewAs(scope)).isPresent());
     }
 
     /** A pattern that the index's own nights have too was given for the pipeline's own past, and names nobody else. */

@@ -113,7 +113,9 @@ public record Gaps(PublishedRuns published, String index) {
 
     /** Whether each index has skipped a run of the other, and no run has claims in both. */
     boolean isSetApartFrom(String other) {
-        return !published.indexes().beside(index).contains(other) && hasSkipped(index, other) && hasSkipped(other, index);
+        return !published.indexes().beside(index).contains(other)
+                && hasSkipped(index, other)
+                && hasSkipped(other, index);
     }
 
     private boolean hasSkipped(String skipping, String skipped) {

@@ -198,7 +198,7 @@ public final class Binder {
 
         private static void bindMarked(StatementBinder binder, Definition statement) {
             try {
-                binder.bind(statement.withEdits(Clock.unqualified(statement.body(), Restrictions.CHOICES)));
+                binder.bind(statement.withEdits(Clock.unqualified(statement.body(), Calls.CHOICES)));
             } catch (Refusal _) {
                 throw new Refusal(
                         "an indexed table is computed from a constant that has the instant of the run, random or"

@@ -28,8 +28,8 @@ public final class Restrictions {
                     + "|current_setting|txid_current|getenv|query|json_execute_serialized_sql|json_serialize_plan"
                     + "|(en|dis)able_(logging|profiling)|arrow_scan.*|.*_external_resource(_type)?");
 
-    private static final Pattern ENVIRONMENT = Pattern.compile(
-            "current_(connection_id|query|query_id|transaction_id)|(next|curr|set)val|setseed|sleep_ms"
+    private static final Pattern ENVIRONMENT =
+            Pattern.compile("current_(connection_id|query|query_id|transaction_id)|(next|curr|set)val|setseed|sleep_ms"
                     + "|alias|stats|vector_type|write_log");
 
     private static final Pattern SORTING = Pattern.compile("(arg_?)?(min|max)(_by|_null|_nulls_last)?|least|greatest"
