@@ -51,6 +51,6 @@ Nothing stored has changed. A roll-up that a later run has read still has the li
 | The lossy store of `WarehouseIdentityTest` | As strict. Only probes get 412, and no assertion has changed. |
 | The expected failures that left `LostWarehouseTest` and `WarehouseIdentityTest` | `RememberedNumbersTest` has both scenes, and asserts the refusal and its advice. Two more now assert the limit of a store that forgets, and that no number repeats. |
 | The one that left `SpillHeaderTest` | Covered in part. `ScratchLinksTest` calls the check, but would not notice if a worker's start stopped calling it. A block that lives under 0.2 s is taken for a fault of memory, and has no test. |
-| `RebuiltClaimsTest` | Stricter. It keeps a change that the night must not see, and adds the correction that it must. |
+| `RebuiltClaimsTest` | Sound. It keeps a change that the night must not see, and adds the correction that it must. No test rebuilds an earlier release's night that ran past a correction any more. |
 | The simulator under `Director` | No check, seed or limit is gone, and one promise is new. The director catches what `open` throws, and the simulator throws it again. |
 | `Input`, `Outpost`, `StoredLedgerTest`, `ReplicaTest`, `PlanBuilder` | A folder for each process, visibility, the next unknown format and new constructors |
