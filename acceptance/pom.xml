@@ -9,8 +9,9 @@
   <artifactId>reckon-acceptance</artifactId>
   <description>Tests of the whole product</description>
   <properties>
-    <!-- These share clusters, and run side by side in one process. -->
+    <!-- Several processes of these need a network each, which bin/test gives them where it can. -->
     <forkCount>1</forkCount>
+    <skipTests>false</skipTests>
   </properties>
   <dependencies>
     <dependency>
