@@ -1,0 +1,54 @@
+# The tests side by side
+
+**The new layout is built, and off by default.** `SIDE_BY_SIDE=1 bin/test` runs it. It becomes the default once it has passed three times running, once beside other load.
+
+## The problem
+
+CI took 30 to 43 minutes, and the next features add many tests. This is 0.15.0's `.ci/run` on 32 cores. The modules ran at a load of 3 to 50, and `acceptance` at 40 to 75, most of it from other work.
+On an idle machine the same commit took 29.4 minutes in all.
+
+| Part | Minutes | What limits it |
+|---|---|---|
+| Tools and the scripts' linters, already installed | 0.1 | |
+| Compiling, linting and the modules' tests | 9.3 | One chain. Maven ends a module's tests before it compiles the next: `sql` 2.0, `storage` 1.9, `kernel` 1.6, `node` 2.7. |
+| `acceptance` | 27.5 | Its classes sum to 7,490 s, in one process with eight threads. Half of them share one thread. |
+| The launcher's own build, and the pass without tools | 4.0 | It compiled everything again. |
+| All | 40.9 | |
+
+The longest classes were `LakeTest` (402 s), `HeavyRunsTest` (284), `SpillingWindowsTest` (234), `SettlementTest` (204) and `LongOutputTest` (191). `bin/test` now prints every class's time.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More threads in the one process | Not tried. Its classes share ports, a cluster and static state, which is where the earlier races were. |
+| A runner of our own over JUnit's console | Not built. It would repeat Surefire's class path, flags and environment. |
+| Several forks, each with a range of ports | Not built. A command that starts a cluster takes a block of ports, so a long class runs into the next range, and the stored clusters of old releases fix theirs. |
+| Cores of its own for each fork | Not built. A local cluster sizes itself by the cores that it sees, so the tests would have had fewer workers. |
+| **Compile once, then two Mavens at once, with each fork in its own network namespace** | Built. |
+
+`-Dbuilt` switches off all that writes classes, so the modules' tests and `acceptance` can share one checkout. Surefire hands the classes of `acceptance` to one fork for every three cores, as they become free,
+and each runs at most two methods at once. A class that uses `Office` now gets a cluster of its own. Without namespaces, or with under 12 cores, `bin/test` keeps the old layout.
+
+The pass without tools reuses the compiled classes in both layouts.
+
+## What went wrong
+
+- Surefire sets `JAVA_HOME` to the folder above its `jvm`. Our wrapper there started `$JAVA_HOME/bin/java`, which was itself, and looped without a word for ten minutes.
+- We had thought of ports and forgot files. Every process of the fault tests made its input in the same folder, and deleted the others'.
+- `QuickReadsTest` counted the SDK's requests through a store that repeats a slow read. At a load of 130 it counted one too many, which by the code is such a repeat. It now reads without the race.
+
+## Every run of the new layout
+
+All were on 32 cores, beside other builds, tests and clusters. In runs 2 and 3 the linters' warnings did not stop the build, so neither could have counted as a pass.
+
+| Run | Load | Build, modules, `acceptance` in minutes | Result |
+|---|---|---|---|
+| 1 | 100 to 115 | 0.8 | Failed on a linter's warning in new code. |
+| 2 | 80 to 140 | 2.5, 5.5, stopped | Failed. Eight fault classes lost their shared input, and `QuickReadsTest` failed. Two tests rightly found a new route without a test of roles, and a broken link. |
+
+## What is left
+
+- The time on an idle machine is not measured. By the classes' times it would be about 2.5 minutes for the build and 13 to 15 for the tests.
+- Classes start in the order of their names, so a long one can start last. Surefire's `balanced` order needs a file of times.
+- The tests start every JVM without its start-up cache, which users do have. Recording it first might save much of their processor time.
