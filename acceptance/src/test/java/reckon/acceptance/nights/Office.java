@@ -113,7 +113,7 @@ final class Office {
     JsonNode submit(String name, String sql, Object... fields) {
         JsonNode run = submitOnce(name, sql, fields);
         String error = run.path("error").asString("");
-        if (followsAnotherOffice(error)) {
+        if (followsAnotherOffice(error) && Stream.of(fields).noneMatch("again"::equals)) {
             return submit(name, sql, RunningCluster.join(List.of("again", true), fields));
         }
         return skipsOthers(sql, error) ? submit(name, sql, fields) : run;

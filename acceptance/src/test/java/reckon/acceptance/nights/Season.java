@@ -146,7 +146,7 @@ final class Season {
     private void checkWhatStands() {
         JsonNode all = office.publish("all", """
                 CREATE TABLE standing AS SELECT number, id
-                FROM read_parquet('published/$own-k*/billed/*.parquet', columns = {number: 'BIGINT', id: 'BIGINT'})""");
+                FROM read_parquet('published/$own-k*/$own_billed/*.parquet', columns = {number: 'BIGINT', id: 'BIGINT'})""");
         assertThat(table(all, "standing").stream().sorted().toList())
                 .isEqualTo(rules.standing().stream()
                         .filter(run -> !retired.contains(run.bill().key()))
@@ -192,7 +192,7 @@ final class Season {
         }
         JsonNode run = office.submit(sent.key(), sql(sent), fields.toArray());
         List<String> rows = run.path("state").asString("").equals("published")
-                ? RunningCluster.rows("SELECT number, id FROM '%s/billed/*.parquet' ORDER BY ALL"
+                ? RunningCluster.rows("SELECT number, id FROM '%s/*_billed/*.parquet' ORDER BY ALL"
                         .formatted(run.path("output").asString()))
                 : null;
         return new Answer(
@@ -209,7 +209,7 @@ final class Season {
                         "(FROM 'events.parquet' WHERE amount >= 0)")
                 .get(bill.edit() % 3);
         String sql = """
-                CREATE TABLE billed AS
+                CREATE TABLE $own_billed AS
                 SELECT next_number('$own-%s', row_number() OVER (ORDER BY id)) AS number, *, getvariable('day') AS issued
                 FROM %s %s;
                 """.formatted(
@@ -218,11 +218,13 @@ final class Season {
                 bill.is(Bill.Trait.LEAVES_OUT_CLAIMED) ? "ANTI JOIN claimed('$own_ids') USING (" + columns + ")" : "");
         String indexes = (rules.indexes().contains(Claim.DAY) ? Claim.DAY.declaration() : "")
                 + (rules.indexes().contains(Claim.IDS)
-                        ? "CREATE UNIQUE INDEX $own_ids ON billed (" + columns + ");"
+                        ? "CREATE UNIQUE INDEX $own_ids ON $own_billed (" + columns + ");"
                         : "");
         return bill.is(Bill.Trait.UNDECLARED)
                 ? sql
-                : sql + indexes.replace("$own_", bill.is(Bill.Trait.MISSPELT_INDEX) ? "$own__" : "$own_");
+                : sql
+                        + indexes.replace(
+                                "INDEX $own_", bill.is(Bill.Trait.MISSPELT_INDEX) ? "INDEX $own__" : "INDEX $own_");
     }
 
     private void count(String what) {
