@@ -202,6 +202,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [The checks of 0.13.0](checks-of-0.13.0.md)
 - [The checks of 0.14.0](checks-of-0.14.0.md)
 - [The checks of 0.15.0](checks-of-0.15.0.md)
+- [The checks of 0.16.0](checks-of-0.16.0.md)
 - [Checks of keys and skips in 0.16.0](checks-of-bills-in-0.16.0.md)
 - [Checks of the rules for files in 0.16.0](checks-of-files-in-0.16.0.md)
 - [Checks of remembered numbers and stale tables in 0.16.0](checks-of-numbers-in-0.16.0.md)

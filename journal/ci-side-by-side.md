@@ -46,9 +46,13 @@ All were on 32 cores, beside other builds, tests and clusters. In runs 2 and 3 t
 |---|---|---|---|
 | 1 | 100 to 115 | 0.8 | Failed on a linter's warning in new code. |
 | 2 | 80 to 140 | 2.5, 5.5, stopped | Failed. Eight fault classes lost their shared input, and `QuickReadsTest` failed. Two tests rightly found a new route without a test of roles, and a broken link. |
+| 3 | 100 to 300 | 2.7, 26.5, stopped at 43 | Failed. All modules and 153 classes of `acceptance` passed. One test rightly found broken links, and `SeasonsTest` never ended, because its helper repeated a newly refused submission for ever. |
+| 4 | 110 to 300 | 3.1, stopped, stopped | Stopped after six minutes without a failure, to run only the classes that the last changes could touch. Those passed. |
 
 ## What is left
 
 - The time on an idle machine is not measured. By the classes' times it would be about 2.5 minutes for the build and 13 to 15 for the tests.
+- Each class that uses `Office` now counts as a user of MinIO, so the pass without tools grows from 150 entries to 200. On a busy machine it had not ended after five minutes.
+- Nothing limits a test's time, so a loop like that of run 3 holds CI until its own limit.
 - Classes start in the order of their names, so a long one can start last. Surefire's `balanced` order needs a file of times.
 - The tests start every JVM without its start-up cache, which users do have. Recording it first might save much of their processor time.
