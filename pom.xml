@@ -15,6 +15,7 @@
     <module>parquet</module>
     <module>stores</module>
     <module>storage</module>
+    <module>work</module>
     <module>formats</module>
     <module>csv</module>
     <module>input</module>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
-      <artifactId>reckon-storage</artifactId>
+      <artifactId>reckon-work</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

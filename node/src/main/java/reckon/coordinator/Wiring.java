@@ -14,6 +14,7 @@ import reckon.coordinator.commit.CommitHost;
 import reckon.coordinator.commit.Decisions;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
+import reckon.coordinator.commit.ShelfKeeper;
 import reckon.coordinator.custody.SecondOpinion;
 import reckon.coordinator.index.AbandonedAdoptions;
 import reckon.coordinator.index.ClaimBuilder;
@@ -62,6 +63,7 @@ record Wiring(
                         request -> new InputVersions(warehouse.records(), planning.inputOf(request, host))));
         publisher.start();
         scheduler.start();
+        Threads.keepUp("shelf", new ShelfKeeper(warehouseAddress, publisher::isClosed));
         Threads.keepUp("machines", () -> new KnownMachines(majority, scheduler).keepNoted(publisher));
 
         RequestPlanner requests = new RequestPlanner(majority, warehouse, planning, publisher, scheduler);

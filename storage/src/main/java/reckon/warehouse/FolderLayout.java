@@ -24,6 +24,10 @@ record FolderLayout(Path warehouse) {
         return drafts().resolve(Names.encode(runId));
     }
 
+    Path shelf() throws IOException {
+        return sibling(".work");
+    }
+
     private Path sibling(String ending) throws IOException {
         Path real = Files.exists(warehouse) ? warehouse.toRealPath() : warehouse;
         return real.resolveSibling(real.getFileName() + ending);

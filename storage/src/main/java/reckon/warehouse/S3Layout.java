@@ -22,6 +22,10 @@ record S3Layout(S3Address warehouse) {
         return new S3Address(warehouse.bucket(), warehouse.key() + ".data");
     }
 
+    S3Address shelf() {
+        return new S3Address(warehouse.bucket(), warehouse.key() + ".work");
+    }
+
     S3Address data(String runId) {
         return data().resolve(Names.encode(runId));
     }

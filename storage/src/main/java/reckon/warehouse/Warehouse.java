@@ -61,14 +61,23 @@ public interface Warehouse {
         return privatePlacesOf(address).getFirst();
     }
 
-    /** The staging, and any other place of such files. */
+    /** The folder or prefix of stored work. It lies beside the warehouse, and may be deleted at any time. */
+    static String shelfOf(String address) {
+        return privatePlacesOf(address).getLast();
+    }
+
+    /** The staging, any other place of such files, and the shelf. */
     static List<String> privatePlacesOf(String address) {
         if (S3Address.matches(address)) {
-            return List.of(S3Layout.of(address).data().toString());
+            S3Layout layout = S3Layout.of(address);
+            return List.of(layout.data().toString(), layout.shelf().toString());
         }
         try {
             FolderLayout layout = new FolderLayout(Path.of(address));
-            return List.of(layout.staging().toString(), layout.drafts().toString());
+            return List.of(
+                    layout.staging().toString(),
+                    layout.drafts().toString(),
+                    layout.shelf().toString());
         } catch (IOException e) {
             throw ReckonException.of("find the warehouse " + address, e);
         }

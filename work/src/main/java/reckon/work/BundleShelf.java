@@ -1,0 +1,117 @@
+package reckon.work;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import reckon.input.Parallel;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+
+/** A shelf with one object for each bundle. */
+record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
+    private static final int REQUESTS = 64;
+
+    private record Listed(String path, BundleId id) {}
+
+    @Override
+    public Map<Name, Entry> index(Name group) {
+        List<String> paths =
+                new Misses().attempt(() -> objects.list(group.sha256())).orElse(List.of());
+        return index(group, Lists.map(paths, BundleShelf::bundleOf));
+    }
+
+    private static String bundleOf(String path) {
+        return path.substring(path.indexOf('/') + 1);
+    }
+
+    @Override
+    public Map<Name, Entry> index(Name group, List<String> bundles) {
+        Map<String, byte[]> indexes = new HashMap<>();
+        List<BundleId> unseen = new ArrayList<>();
+        List<String> oldestFirst = bundles.stream().sorted().distinct().toList();
+        for (String bundle : oldestFirst) {
+            SeenIndexes.SHARED
+                    .find(bundle)
+                    .ifPresentOrElse(
+                            index -> indexes.put(bundle, index),
+                            () -> BundleId.parse(bundle).ifPresent(unseen::add));
+        }
+        Misses misses = new Misses();
+        List<Optional<byte[]>> fetched = Parallel.map(
+                unseen,
+                REQUESTS,
+                id -> misses.attempt(() ->
+                                objects.read(group + "/" + id, id.dataBytes(), BundleIndex.bytesFor(id.entries())))
+                        .filter(BundleIndex::isSound));
+        for (int i = 0; i < unseen.size(); i++) {
+            String bundle = unseen.get(i).toString();
+            fetched.get(i).ifPresent(index -> {
+                SeenIndexes.SHARED.add(bundle, index);
+                indexes.put(bundle, index);
+            });
+        }
+        Map<Name, Entry> entries = new HashMap<>();
+        for (String bundle : oldestFirst) {
+            BundleIndex.decode(bundle, indexes.getOrDefault(bundle, new byte[0]))
+                    .forEach(entry -> entries.put(entry.name(), entry));
+        }
+        return entries;
+    }
+
+    @Override
+    public Iterator<Optional<byte[]>> read(Name group, List<Entry> entries, LongConsumer fetched) {
+        return new EntryReader(objects, group, entries, fetched);
+    }
+
+    @Override
+    public Bundle create(Name group, Path scratch) {
+        return new BundleWriter(objects, group, scratch);
+    }
+
+    @Override
+    public long expire(Instant before, long mostBytes) {
+        List<String> expired = new ArrayList<>();
+        long bytes = 0;
+        for (Listed bundle : newestFirst()) {
+            if (!expired.isEmpty()
+                    || bytes + bundle.id().bytes() > mostBytes
+                    || Instant.ofEpochMilli(bundle.id().millis()).isBefore(before)) {
+                expired.add(bundle.path());
+            } else {
+                bytes += bundle.id().bytes();
+            }
+        }
+        Parallel.inSlices(expired, REQUESTS / 4, 1, paths -> paths.forEach(this::delete));
+        return bytes;
+    }
+
+    private List<Listed> newestFirst() {
+        try {
+            return objects.list("").stream()
+                    .flatMap(path -> BundleId.parse(bundleOf(path).replace(BundleId.DRAFT, "")).stream()
+                            .map(id -> new Listed(path, id)))
+                    .sorted(Comparator.comparingLong(
+                                    (Listed bundle) -> bundle.id().millis())
+                            .reversed())
+                    .toList();
+        } catch (IOException e) {
+            throw ReckonException.of("list the stored work", e);
+        }
+    }
+
+    private void delete(String path) {
+        try {
+            objects.delete(path);
+        } catch (IOException e) {
+            throw ReckonException.of("delete stored work", e);
+        }
+    }
+}

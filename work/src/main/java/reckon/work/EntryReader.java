@@ -1,0 +1,100 @@
+package reckon.work;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
+import reckon.input.Parallel;
+
+/** Fetches entries ahead of one reader. It needs no closing: what is under way ends by itself. */
+final class EntryReader implements Iterator<Optional<byte[]>> {
+    private static final int RANGE_BYTES = 2 << 20;
+    private static final int GAP_BYTES = 64 << 10;
+    private static final long AHEAD_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 200);
+    private static final int MOST_REQUESTS = 32;
+    private static final ExecutorService THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("shelf-", 0).daemon().factory());
+
+    private record Request(int bytes, Future<List<Optional<byte[]>>> entries) {}
+
+    private final ShelfObjects objects;
+    private final Name group;
+    private final List<Entry> entries;
+    private final LongConsumer fetched;
+    private final Misses misses = new Misses();
+    private final Deque<Request> underWay = new ArrayDeque<>();
+    private Iterator<Optional<byte[]>> arrived = Collections.emptyIterator();
+    private int requested;
+    private long bytesUnderWay;
+
+    EntryReader(ShelfObjects objects, Name group, List<Entry> entries, LongConsumer fetched) {
+        this.objects = objects;
+        this.group = group;
+        this.entries = entries;
+        this.fetched = fetched;
+        requestAhead();
+    }
+
+    @Override
+    public boolean hasNext() {
+        return arrived.hasNext() || !underWay.isEmpty();
+    }
+
+    @Override
+    public Optional<byte[]> next() {
+        if (!arrived.hasNext()) {
+            Request request = underWay.remove();
+            bytesUnderWay -= request.bytes();
+            requestAhead();
+            List<Optional<byte[]>> answer = Parallel.await(request.entries());
+            if (answer.stream().anyMatch(Optional::isPresent)) {
+                fetched.accept(request.bytes());
+            }
+            arrived = answer.iterator();
+        }
+        return arrived.next();
+    }
+
+    private void requestAhead() {
+        while (requested < entries.size() && underWay.size() < MOST_REQUESTS && bytesUnderWay < AHEAD_BYTES) {
+            int first = requested++;
+            while (requested < entries.size()
+                    && joins(entries.get(first), entries.get(requested - 1), entries.get(requested))) {
+                requested++;
+            }
+            List<Entry> range = entries.subList(first, requested);
+            int bytes = (int) (range.getLast().end() - range.getFirst().offset());
+            bytesUnderWay += bytes;
+            underWay.add(new Request(bytes, CompletableFuture.supplyAsync(() -> fetch(range, bytes), THREADS)));
+        }
+    }
+
+    private static boolean joins(Entry first, Entry last, Entry next) {
+        return next.bundle().equals(first.bundle())
+                && next.offset() >= last.end()
+                && next.offset() - last.end() <= GAP_BYTES
+                && next.end() - first.offset() <= RANGE_BYTES;
+    }
+
+    private List<Optional<byte[]>> fetch(List<Entry> range, int length) {
+        long start = range.getFirst().offset();
+        Optional<byte[]> all =
+                misses.attempt(() -> objects.read(group + "/" + range.getFirst().bundle(), start, length));
+        return range.stream()
+                .map(entry -> all.map(bytes -> range.size() == 1
+                                ? bytes
+                                : Arrays.copyOfRange(
+                                        bytes, (int) (entry.offset() - start), (int) (entry.end() - start)))
+                        .filter(bytes -> Entry.checksumOf(entry.name(), bytes) == entry.checksum()))
+                .toList();
+    }
+}

@@ -1,0 +1,91 @@
+package reckon.work;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import reckon.plan.RunSettings;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+import reckon.warehouse.Warehouse;
+
+/**
+ * The stored work of one scope. Entries lie in bundles, and bundles in groups, such as all rows of one filter. Bundles are
+ * written once under random names, so writers need no agreement.
+ *
+ * <p>Any thread may call, and calls block. To a reader, damage and trouble with the store are a miss. Only an interrupt fails it.
+ */
+public interface Shelf {
+    /** For a task. Like the others it is cheap, and makes no request. */
+    static Shelf of(RunSettings settings) {
+        return of(settings.warehouse(), settings.timeZone());
+    }
+
+    /** Outside of any project. */
+    static Shelf of(String warehouse, String timeZone) {
+        return of(warehouse, Scope.of("", timeZone));
+    }
+
+    /** @param warehouse its folder or {@code s3://} address */
+    static Shelf of(String warehouse, Scope scope) {
+        String place = Warehouse.shelfOf(warehouse);
+        return new BundleShelf(
+                S3Address.matches(place)
+                        ? new S3Objects(S3Store.shared(), S3Address.parse(place))
+                        : new FolderObjects(Path.of(place)),
+                scope);
+    }
+
+    /** It has nothing, and keeps nothing. */
+    static Shelf none() {
+        return NoShelf.INSTANCE;
+    }
+
+    /** False for {@link #none}, so that a caller need not make what it would drop. */
+    default boolean keeps() {
+        return true;
+    }
+
+    Scope scope();
+
+    default Name name(Record parts) {
+        return Name.of(scope(), parts);
+    }
+
+    /** All of a group, for the leader: one listing, and one request for each bundle that this process has not seen. Of equal names the newest counts. */
+    Map<Name, Entry> index(Name group);
+
+    /** Of these bundles alone, for a task. It takes no listing. */
+    Map<Name, Entry> index(Name group, List<String> bundles);
+
+    /**
+     * The verified bytes of each entry, in their order. Neighbours in one bundle share a request, and requests run ahead of the
+     * reader, with up to 16 MB or one entry.
+     *
+     * @param fetched is told the bytes of each request, on the reader's thread
+     */
+    Iterator<Optional<byte[]>> read(Name group, List<Entry> entries, LongConsumer fetched);
+
+    default Iterator<Optional<byte[]>> read(Name group, List<Entry> entries) {
+        return read(group, entries, _ -> {});
+    }
+
+    /** @param scratch a local folder, for a large bundle on its way */
+    Bundle create(Name group, Path scratch);
+
+    /**
+     * Deletes, in every scope, the bundles from before a time, and then the oldest beyond a bound. Fails by a
+     * {@link reckon.plan.ReckonException}.
+     *
+     * @return the bytes that are left
+     */
+    long expire(Instant before, long mostBytes);
+
+    /** Deletes all stored work of every scope. */
+    default void clear() {
+        expire(Instant.MAX, 0);
+    }
+}

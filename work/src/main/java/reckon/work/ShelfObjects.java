@@ -1,0 +1,20 @@
+package reckon.work;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The objects of a shelf, by paths of the form {@code group/bundle}. Calls may also fail by a {@link reckon.plan.ReckonException}. */
+interface ShelfObjects {
+    /** @param group empty for all */
+    List<String> list(String group) throws IOException;
+
+    /** Fails unless the object has all of these bytes. */
+    byte[] read(String path, long offset, int length) throws IOException;
+
+    void write(String path, byte[] bytes) throws IOException;
+
+    void write(String path, Path file) throws IOException;
+
+    void delete(String path) throws IOException;
+}
