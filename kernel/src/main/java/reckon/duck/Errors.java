@@ -2,6 +2,7 @@ package reckon.duck;
 
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
+import reckon.sql.bind.Checks;
 
 /** Gives DuckDB's errors their kind, by the class that opens the message: the rest of it may quote a user's data. */
 final class Errors {
@@ -30,6 +31,8 @@ final class Errors {
         if (cause.startsWith("IO Error")) {
             return new ReckonException(ReckonException.kindOfIoError(cause), cause);
         }
-        return new ReckonException(cause.startsWith("INTERRUPT Error") ? Kind.TRANSIENT : Kind.DATA, cause);
+        return Checks.findingsIn(cause)
+                .orElseGet(() ->
+                        new ReckonException(cause.startsWith("INTERRUPT Error") ? Kind.TRANSIENT : Kind.DATA, cause));
     }
 }

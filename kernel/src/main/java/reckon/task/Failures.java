@@ -5,7 +5,6 @@ import java.util.Objects;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.index.Violation;
-import reckon.sql.bind.Checks;
 
 /** Gives whatever ended an attempt a kind, and says where it happened. */
 final class Failures {
@@ -14,9 +13,7 @@ final class Failures {
     static ReckonException explain(Throwable failure, String step) {
         String place = "In " + step + ": ";
         return switch (failure) {
-            case ReckonException known
-            when Checks.areReportedBy(known.getMessage()) ->
-                new ReckonException(known.kind(), known.getMessage().replaceFirst("^Invalid Input Error: ", ""), known);
+            case ReckonException known when known.kind() == Kind.FINDINGS -> known;
             case ReckonException known ->
                 new ReckonException(
                         known.kind(), Violation.raisedIn(known.getMessage()).orElse(place + known.getMessage()), known);

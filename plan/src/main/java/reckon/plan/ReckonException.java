@@ -14,6 +14,8 @@ public final class ReckonException extends RuntimeException {
         USAGE,
         /** A row, a file or a check is wrong. Every attempt would fail alike, so the run fails once. */
         DATA,
+        /** The checks' own report of the rows that they have found. The run fails once, and no check is left to ask. */
+        FINDINGS,
         /** The task does not fit a worker's memory. The run fails once. */
         MEMORY,
         /** This machine's disk is full. Another machine may do the work. */

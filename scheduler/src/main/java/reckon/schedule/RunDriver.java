@@ -225,7 +225,8 @@ final class RunDriver {
     }
 
     private void failed(Attempt attempt, Report.Failed failure) {
-        boolean mayBeOfTheCopy = failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA;
+        boolean mayBeOfTheCopy =
+                failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
         if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
             lateCopies.refuted(attempt, failure.cause());
         } else {

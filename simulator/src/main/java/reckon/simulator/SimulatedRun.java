@@ -72,11 +72,6 @@ final class SimulatedRun implements HostedRun, HostedRun.Review {
     }
 
     @Override
-    public boolean isReportOfChecks(String error) {
-        return error.contains(Submission.REPORT);
-    }
-
-    @Override
     public Optional<Inquest> inquest() {
         return submission.inquestOf(execution);
     }

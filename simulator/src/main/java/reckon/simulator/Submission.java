@@ -22,9 +22,6 @@ import reckon.schedule.direct.Inquest;
 
 /** One key, from its client's point of view. */
 final class Submission {
-    /** Marks an error as the report of its checks. */
-    static final String REPORT = "A check found rows";
-
     final String key;
     /** Of its first plan. */
     final TaskModel tasks;

@@ -57,13 +57,14 @@ class DirectorTest {
     @Test
     void aBadRowHasTheChecksRunAloneAndTheirReportIsTheFailure() {
         Scenario night = withChecks();
-        night.simulation.taskFailure =
-                job -> new ReckonException(Kind.DATA, job.run().endsWith(".0") ? "row 7" : Submission.REPORT);
+        night.simulation.taskFailure = job -> job.run().endsWith(".0")
+                ? new ReckonException(Kind.DATA, "row 7")
+                : new ReckonException(Kind.FINDINGS, "A check found rows");
 
         assertThat(night.run().run.failures)
                 .singleElement()
                 .asString()
-                .contains(Submission.REPORT)
+                .contains("A check found rows")
                 .doesNotContain("row 7");
         assertThat(night.run.revisions).isOne();
     }

@@ -18,7 +18,6 @@ import reckon.schedule.RunFigures;
 import reckon.schedule.Scheduler;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
-import reckon.sql.bind.Checks;
 
 /** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
 final class LiveRun implements HostedRun {
@@ -83,11 +82,6 @@ final class LiveRun implements HostedRun {
     @Override
     public int checks() {
         return active.plan().revisable().checks();
-    }
-
-    @Override
-    public boolean isReportOfChecks(String error) {
-        return Checks.areReportedBy(error);
     }
 
     @Override

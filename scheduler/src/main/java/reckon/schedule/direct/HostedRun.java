@@ -36,9 +36,6 @@ public interface HostedRun {
     /** How many checks its pipeline has. */
     int checks();
 
-    /** Whether an error is the checks' report of the rows that they have found. */
-    boolean isReportOfChecks(String error);
-
     /** Present if the run has failed, and these stages only run its checks. */
     Optional<Inquest> inquest();
 

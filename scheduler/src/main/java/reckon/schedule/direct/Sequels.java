@@ -83,8 +83,8 @@ final class Sequels<R extends HostedRun> implements Effects {
     public void failed(String runId, int number, ReckonException.Kind kind, String cause) {
         executions.going(runId, number).ifPresent(execution -> {
             R run = execution.hosted;
-            if (kind == ReckonException.Kind.DATA) {
-                boolean isReport = run.isReportOfChecks(cause);
+            boolean isReport = kind == ReckonException.Kind.FINDINGS;
+            if (isReport || kind == ReckonException.Kind.DATA) {
                 pursue(
                         execution,
                         run.inquest()

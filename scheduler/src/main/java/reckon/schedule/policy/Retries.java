@@ -45,7 +45,7 @@ public final class Retries {
             return OptionalLong.empty();
         }
         return switch (kind) {
-            case USAGE, DATA -> OptionalLong.empty();
+            case USAGE, DATA, FINDINGS -> OptionalLong.empty();
             case DISK_FULL, MEMORY -> OptionalLong.of(0);
             case TRANSIENT, THROTTLED, UNREACHABLE, UNREADABLE ->
                 OptionalLong.of(failures <= 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));

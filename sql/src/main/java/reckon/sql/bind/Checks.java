@@ -3,9 +3,9 @@ package reckon.sql.bind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
 import reckon.sql.Nodes;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
@@ -17,7 +17,11 @@ import tools.jackson.databind.JsonNode;
 public final class Checks {
 
     private static final int SHOWN_CHARACTERS = 500;
-    private static final Pattern REPORT = Pattern.compile("The check at line [0-9]+ found [0-9]+ row");
+
+    /** DuckDB passes on only an error's text, so this opens that of the {@link #verdict}. */
+    private static final String MARK = "[findings] ";
+
+    private static final String RAISED = "Invalid Input Error: ";
 
     private final List<Definition> reports = new ArrayList<>();
 
@@ -69,16 +73,19 @@ public final class Checks {
                         List.of(),
                         false,
                         onLine(first.line(), """
-                SELECT error(concat(CASE WHEN count(*) > 1 THEN concat(count(*), ' checks found rows: ', \
+                SELECT error(concat('%s', CASE WHEN count(*) > 1 THEN concat(count(*), ' checks found rows: ', \
                 string_agg("check count", ', ' ORDER BY "check number"), '. ') END, \
                 string_agg("check report", '. ' ORDER BY "check number"))) FROM (%s) HAVING count(*) > 0\
-                """.formatted(all)),
+                """.formatted(MARK, all)),
                         first.line()));
     }
 
-    /** Whether a run's error is the {@link #verdict}. */
-    public static boolean areReportedBy(String error) {
-        return REPORT.matcher(error).find();
+    /** The report, if the {@link #verdict} has raised this error of DuckDB's. */
+    public static Optional<ReckonException> findingsIn(String error) {
+        return Optional.of(error)
+                .filter(text -> text.startsWith(RAISED + MARK))
+                .map(text ->
+                        new ReckonException(ReckonException.Kind.FINDINGS, text.substring((RAISED + MARK).length())));
     }
 
     private static Fragment onLine(int line, String query) {

@@ -101,7 +101,11 @@ final class ReferenceStatements {
                     return verdict;
                 });
             } catch (Refusal found) {
-                throw new ReckonException(ReckonException.Kind.DATA, fileName + ": " + found.getMessage(), found);
+                String error = String.valueOf(found.getMessage());
+                String report = Checks.findingsIn(error)
+                        .map(ReckonException::getMessage)
+                        .orElse(error);
+                throw new ReckonException(ReckonException.Kind.DATA, fileName + ": " + report, found);
             }
         });
     }
