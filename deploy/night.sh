@@ -14,12 +14,14 @@ INDEX is this host's line, counted from 0.
 Steps:
   secrets DIR           makes this host's folder, RECKON_CREDENTIALS, with only what its roles need; run it where
                         DIR is, the folder that `reckon credentials` made, and copy the result to the host
-  generate              writes this host's share of the night
+  generate              writes this host's share of the night on its own disk
   init                  prepares a new ledger; once, before the first start
   start                 starts those of this host's nodes that are down
   ready                 makes the bucket and waits for all workers (on one coordinator's host)
-  upload                puts this host's share of the night into the store; after ready
-  bare-reads            times ranged reads of that share with curl, to compare the scan with
+  upload [PART]         the store's hosts generate the night into the store: all of it, or the early or the late part
+  bare-reads [DEPOTS]   times ranged reads of so many depots' files (4) with curl, to compare the scan with
+  sample                records what this host is doing, for bench/timeline/table.py; after each start
+  prepare [OPTION...]   prepares the files that are in the store (on one coordinator's host)
   bare-uploads AT [N]   at that Unix time, uploads as many bytes as a worker's lines with curl, in N files (2)
   drop-caches           empties the page cache; needs root
   run KEY [OPTION...]   settles the night, replacing the last run, and prints its figures (on one coordinator's host)
@@ -27,7 +29,7 @@ Steps:
   expect                works out the right result with stock DuckDB, in shards; once a night
   check KEY...          holds published runs against that; the first worker prints the verdicts
   reckon ARGUMENT...    calls reckon with this cluster's credentials and store
-  stop                  ends this host's nodes
+  stop [NAME]           ends this host's nodes, or those whose names begin so, such as worker
 
 Settings, the same on every host:
   RECKON_CREDENTIALS    this host's folder from the step `secrets` (required)
@@ -36,7 +38,8 @@ Settings, the same on every host:
   NIGHT_INPUT           for the share of the night ($NIGHT_DIR/input)
   NIGHT_EVENTS          60 million for each worker host
   NIGHT_SEED            of the night's rows (1)
-  NIGHT_COPIES          of each input file (3, or 1 with NIGHT_FROM_STORE)
+  NIGHT_UPLOADS         files of each depot (one for two million events)
+  NIGHT_COPIES          of each input file on the workers' disks (3)
   NIGHT_ZONES           into which the worker hosts are dealt in turn; a file's copies go to different ones (none)
   NIGHT_FROM_STORE      if set, runs read the uploaded night, not the workers' disks
   NIGHT_WORKERS         processes on each worker host (1)
@@ -75,7 +78,9 @@ mapfile -t audit_stores < <(with_role audit)
 is() { with_role "$1" | grep -Fx "$host" >/dev/null; }
 
 events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
-share=$(with_role worker | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }')
+share_as() { with_role "$1" | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }'; }
+share=$(share_as worker)
+night=(--events "$events" --seed "$seed" --uploads "${NIGHT_UPLOADS:-0}")
 zones=${NIGHT_ZONES:-1}
 warehouse=s3://$bucket/${NIGHT_WAREHOUSE:-warehouse}
 stored_input=$bucket/input/$events-$seed
@@ -115,7 +120,7 @@ if [[ $step == secrets ]]; then
 fi
 [[ -s $credentials/store-password && ! -e $credentials/ca.key ]] ||
   fail "RECKON_CREDENTIALS must name this host's own folder, which the step secrets makes"
-[[ ! $step =~ ^(ready|run)$ ]] || is coordinator || is client || fail "$step needs the token, so run it on a coordinator's host or a client"
+[[ ! $step =~ ^(ready|run|prepare)$ ]] || is coordinator || is client || fail "$step needs the token, so run it on a coordinator's host or a client"
 password=$(<"$credentials/store-password")
 AWS_ENDPOINT_URL=$(joined "${gateways[@]}")
 export AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID=reckon AWS_SECRET_ACCESS_KEY=$password
@@ -133,17 +138,32 @@ launch() {
 }
 
 generate() {
-  local copies=3
-  [[ ${NIGHT_FROM_STORE:-} ]] && copies=1
-  "$reckon" generate "$input" --events "$events" --seed "$seed" --share "$share" --copies "${NIGHT_COPIES:-$copies}" --zones "$zones"
+  "$reckon" generate "$input" "${night[@]}" --share "$share" --copies "${NIGHT_COPIES:-3}" --zones "$zones"
   sync
+}
+
+# Through the host's own gateway, which spares the bytes a hop.
+upload() {
+  AWS_ENDPOINT_URL=http://$host:$store_port "$reckon" generate "s3://$stored_input" "${night[@]}" --share "$(share_as store)" --part "${1:-all}"
+}
+
+# A shard of the audit has one thread, so the host runs one for each of its slots.
+shards() {
+  local count=$((${NIGHT_WORKERS:-1} * ${NIGHT_SLOTS:-1})) number started=() status=0
+  for ((number = 0; number < count; number++)); do
+    "$reckon" audit "$@" --share "$((${share%/*} + number * ${#workers[@]}))/$((count * ${#workers[@]}))" \
+      --store "s3://$audit" --dir "$dir/audit" &
+    started+=($!)
+  done
+  for number in "${started[@]}"; do wait "$number" || status=$?; done
+  return "$status"
 }
 
 # Its one small result is copied to where `check` reads the runs.
 expect() {
-  local result=$audit/expected-1.parquet
-  AWS_ENDPOINT_URL=$(joined "${audit_gateways[@]}") "$reckon" audit expect --input "$input" --events "$events" \
-    --seed "$seed" --share "$share" --store "s3://$audit" --dir "$dir/audit" ${NIGHT_HARD:+--hard} "$@"
+  local result=$audit/expected-1.parquet source=(--input "$input" "${night[@]}")
+  [[ ${NIGHT_FROM_STORE:-} ]] && source=(--events "$events" --seed "$seed")
+  AWS_ENDPOINT_URL=$(joined "${audit_gateways[@]}") shards expect "${source[@]}" ${NIGHT_HARD:+--hard} "$@"
   if [[ $share == 0/* && ${#audit_stores[@]} -gt 0 ]]; then
     s3 -f -o "$dir/expected.parquet" "${audit_gateways[0]}/$result"
     s3 -f -T "$dir/expected.parquet" "${gateways[0]}/$result"
@@ -151,7 +171,7 @@ expect() {
 }
 
 check() {
-  "$reckon" audit check --share "$share" --store "s3://$audit" --dir "$dir/audit" --warehouse "$warehouse" --key "$@"
+  shards check --warehouse "$warehouse" --key "$@"
 }
 
 start_store() {
@@ -184,12 +204,18 @@ start() {
   fi
 }
 
+sample() {
+  local worker=()
+  is_running "$dir/pids/worker-0" && worker=(--worker "$(<"$dir/pids/worker-0")")
+  launch samples python3 "$deploy/../bench/timeline/sample.py" "${worker[@]}" --log "$dir/logs/worker-0.log"
+}
+
 stop() {
   local file
-  for file in "$dir"/pids/*; do
+  for file in "$dir/pids/${1:-}"*; do
     is_running "$file" && kill "$(<"$file")"
   done
-  for file in "$dir"/pids/*; do
+  for file in "$dir/pids/${1:-}"*; do
     while is_running "$file"; do sleep 0.1; done
   done
 }
@@ -226,16 +252,20 @@ transfer() {
   done | curl --no-progress-meter --fail-early --parallel --parallel-immediate --parallel-max "$1" -K -
 }
 
-upload() {
-  find "$input" -type f -printf '%P\tupload-file = "%p"\n' | transfer 2 >/dev/null
+# The paths and sizes of a depot's files.
+list_depot() {
+  local prefix=${stored_input#*/}/
+  s3 --max-time 120 -G -d list-type=2 -d "prefix=${prefix//\//%2F}events%2Fdepot-$(printf %03d "$1")" "${gateways[index % ${#gateways[@]}]}/$bucket" |
+    grep -oE '<(Key|Size)>[^<]*' | sed "s|.*>||; s|^$prefix||" | paste - -
 }
 
-# 24 requests of 4 MiB at once, which is more than a scan has under way.
+# Requests of 4 MiB. Each host has depots of its own, and at least as many requests under way as a scan.
 bare_reads() {
-  local began=$EPOCHREALTIME
-  find "$input" -type f -printf '%P %s\n' |
-    awk -v block=$((4 << 20)) '{ for (at = 0; at < $2; at += block) printf "%s\trange = %.0f-%.0f\n", $1, at, at + block - 1 }' |
-    transfer 24 | awk '{ bytes += $1 } END { printf "%.0f\n", bytes }' >"$dir/bare-bytes"
+  local turn began
+  for ((turn = 0; turn < ${1:-4}; turn++)); do list_depot $((100 + ${share%/*} + turn * ${#workers[@]})); done >"$dir/bare-files"
+  began=$EPOCHREALTIME
+  awk -v block=$((4 << 20)) '{ for (at = 0; at < $2; at += block) printf "%s\trange = %.0f-%.0f\n", $1, at, at + block - 1 }' "$dir/bare-files" |
+    transfer $((16 + 8 * ${NIGHT_SLOTS:-1})) | awk '{ bytes += $1 } END { printf "%.0f\n", bytes }' >"$dir/bare-bytes"
   awk -v began="$began" -v ended="$EPOCHREALTIME" \
     '{ printf "%.0f MB in %.2f s: %.0f MB/s\n", $1 / 1e6, ended - began, $1 / 1e6 / (ended - began) }' "$dir/bare-bytes"
 }
@@ -282,28 +312,38 @@ coordinators_now() {
 
 # The share of a machine past the last file holds none, but says how many the night has.
 count_files() {
-  local count=$dir/files-$events
+  local count=$dir/files-$events-${NIGHT_UPLOADS:-0}
   [[ -s $count ]] ||
-    "$reckon" generate "$input" --events "$events" --share 999998/999999 --json | jq .files_of_night >"$count"
+    "$reckon" generate "$input" "${night[@]}" --share 999998/999999 --json | jq .files_of_night >"$count"
   cat "$count"
 }
 
+pipeline() {
+  local usual=$deploy/../examples/settlement/settlement.sql
+  if [[ ${NIGHT_HARD:-} ]]; then
+    sed 's/PARTITION BY shipment_id, event_type, leg/PARTITION BY shipment_id, leg/' "$usual" >"$dir/hard.sql"
+    echo "$dir/hard.sql"
+  else
+    echo "$usual"
+  fi
+}
+
+prepare() {
+  "$reckon" prepare "$(pipeline)" --cluster "$cluster" --set day=2027-01-04 --input "s3://$stored_input" "$@"
+}
+
 run() {
-  local key=${1:?name a key} pipeline=$deploy/../examples/settlement/settlement.sql files last status=0
+  local key=${1:?name a key} files last status=0
   local source=(--input "$input" --input-on-workers)
   shift
   [[ ${NIGHT_FROM_STORE:-} ]] && source=(--input "s3://$stored_input")
-  if [[ ${NIGHT_HARD:-} ]]; then
-    sed 's/PARTITION BY shipment_id, event_type, leg/PARTITION BY shipment_id, leg/' "$pipeline" >"$dir/hard.sql"
-    pipeline=$dir/hard.sql
-  fi
   files=$(count_files)
   # Every run settles the same day, so it replaces the one that stands.
   last=$("$reckon" status --cluster "$cluster" --json | jq -r --arg key "$key" \
     'first(.runs[] | select(.state == "published" and .key != $key and (.replaced_by // $key) == $key) | .key)')
   [[ $last ]] && set -- --replaces "$last" "$@"
   coordinators_now >"$dir/runs/$key.before"
-  "$reckon" run "$pipeline" --cluster "$cluster" --key "$key" --set day=2027-01-04 --json \
+  "$reckon" run "$(pipeline)" --cluster "$cluster" --key "$key" --set day=2027-01-04 --json \
     "${source[@]}" --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
   ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
   coordinators_now >"$dir/runs/$key.after"
@@ -318,8 +358,9 @@ report() {
 }
 
 case $step in
-  generate | upload | bare-reads | bare-uploads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
-  start | stop | ready | run | report) "$step" "$@" ;;
+  generate | bare-reads | bare-uploads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
+  upload) if is store; then upload "$@"; fi ;;
+  start | stop | ready | sample | prepare | run | report) "$step" "$@" ;;
   init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
   drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;
   reckon) exec "$reckon" "$@" ;;

@@ -1,7 +1,7 @@
 -- On the shard that holds the rates: step [3].
 CREATE VIEW rates_out AS
 SELECT service, origin_zone, dest_zone, base_fee, per_kg
-FROM read_parquet(getvariable('rates_file'), hive_partitioning = false)
+FROM input_rates
 WHERE valid_from <= CAST(getvariable('day') AS DATE)
 QUALIFY row_number() OVER (PARTITION BY service, origin_zone, dest_zone
                            ORDER BY valid_from DESC, base_fee, per_kg) = 1;

@@ -1,6 +1,4 @@
 -- On every shard: those of its events that can become money.
-CREATE VIEW input_events AS FROM read_parquet(getvariable('event_files'), hive_partitioning = false);
-
 -- Unlike IN, list_contains runs in the scan.
 CREATE MACRO is_money(event_type) AS list_contains(['DELIVERED', 'SURCHARGE', 'DAMAGE_CLAIM'], event_type);
 

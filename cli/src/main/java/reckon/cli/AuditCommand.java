@@ -87,7 +87,8 @@ final class AuditCommand {
             description = "Works out from a generated night what its settlement must be. Run all shards at once.",
             sortOptions = false)
     static final class Expect implements Callable<Integer> {
-        @Option(names = "--input", required = true, paramLabel = "DIR", description = "This shard's share.")
+        @Option(names = "--input", paramLabel = "DIR", description = "This shard's share. Default: generate its rows.")
+        @Nullable
         Path input;
 
         @Mixin

@@ -1,20 +1,20 @@
 package reckon.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import reckon.example.Arrival;
 import reckon.example.NightWriter;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
 @Command(name = "generate", description = "Writes a night of input for the settlement example.")
 final class GenerateCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIR", description = "Where to write it.")
-    Path folder;
+    @Parameters(paramLabel = "DIR|s3://...", description = "Where to write it.")
+    String place;
 
     @Mixin
     NightOptions night;
@@ -40,13 +40,20 @@ final class GenerateCommand implements Callable<Integer> {
             description = "Machine I is in zone I mod Z, and the copies of a file go to different zones. Default: 1.")
     int zones = 1;
 
+    @Option(
+            names = "--part",
+            paramLabel = "all|early|late",
+            description =
+                    "The late part is 1%% of the files. It also corrects one early file, and withdraws another. Default: all.")
+    Arrival part = Arrival.ALL;
+
     @Mixin
     Printer printer;
 
     @Override
     public Integer call() throws IOException {
         NightWriter.Written written = NightWriter.write(
-                night.night().withRisingIds(risingIds), folder, night.format, share(share, copies, zones));
+                night.night().withRisingIds(risingIds), place, night.format, share(share, copies, zones), part);
         printer.print(
                 written,
                 () -> "Wrote " + written.files() + " of the night's " + Plural.of(written.filesOfNight(), "file")

@@ -20,10 +20,19 @@ final class NightOptions {
     @Option(names = "--format", paramLabel = "parquet|csv", description = "The format of the events. Default: parquet.")
     NightWriter.Format format = NightWriter.Format.PARQUET;
 
+    @Option(
+            names = "--uploads",
+            paramLabel = "N",
+            description = "The files of each depot, such as 96. Default: one for two million events.")
+    int uploads;
+
     Night night() {
+        if (uploads < 0) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "--uploads must not be negative");
+        }
         if (!(events >= 100 && events <= 1e12)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--events must be from 100 to 1e12");
         }
-        return new Night((long) events, seed, day);
+        return new Night((long) events, seed, day).withUploads(uploads);
     }
 }

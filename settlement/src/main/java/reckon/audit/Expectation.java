@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.example.Night;
 import reckon.example.NightWriter;
 import reckon.plan.ReckonException;
@@ -17,35 +19,27 @@ import reckon.sql.Sql;
  * Works out from a night's input what its settlement must be, and leaves those facts on the store. Events move once, to
  * the reducer of their shipment. After that only sums move: by way of each customer's owner to the leader, and back.
  *
- * @param input where this shard has at least the files of which it is the first holder
+ * @param input where this shard has at least the files of which it is the first holder. Without it, the
+ *     shard takes their rows from the generator's SQL.
  * @param hard whether the key of step [1] lacks event_type
  * @param mostReducers the store gets one request for each shard and reducer
  */
-public record Expectation(Night night, Path input, boolean hard, int mostReducers) {
+public record Expectation(Night night, @Nullable Path input, boolean hard, int mostReducers) {
     private static final int REDUCERS_PER_OWNER = 4;
 
     /** The leader returns when the facts are stored, and the others when their part is done. */
     public void compute(Shard shard) throws IOException {
-        List<String> names = night.files().stream().map(Night.File::name).toList();
-        if (names.stream().filter(Expectation::holdsEvents).count() < shard.count()) {
+        List<Night.File> files = night.files();
+        if (files.stream().filter(Night.File::holdsEvents).count() < shard.count()) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the night has fewer files than there are shards");
         }
         String purpose = "expect-%d-%d-%s-%s-%d-reducers"
                 .formatted(night.events(), night.seed(), night.day(), hard ? "hard" : "usual", mostReducers);
         var _ = Meeting.attend(shard, purpose, meeting -> {
-            List<Path> events = eventFiles(names, shard);
-            try (Database database = new Database(shard, List.of(input.toRealPath()))) {
+            try (Database database = new Database(shard, input == null ? List.of() : List.of(input.toRealPath()))) {
                 database.set("day", Sql.literal(night.day().toString()));
                 database.set("hard", Boolean.toString(hard));
-                database.set("event_files", Database.paths(events));
-                database.set(
-                        "customers_file",
-                        Sql.literal(file("customers/customers").toString()));
-                database.set("rates_file", Sql.literal(file("rates/rates").toString()));
-                settle(
-                        new Mail(shard, meeting, "night", database),
-                        holderOf(names.indexOf("customers/customers"), shard),
-                        holderOf(names.indexOf("rates/rates"), shard));
+                settle(new Mail(shard, meeting, "night", database), files);
             } catch (SQLException e) {
                 throw new IOException(e.getMessage(), e);
             }
@@ -53,13 +47,17 @@ public record Expectation(Night night, Path input, boolean hard, int mostReducer
         });
     }
 
-    private void settle(Mail mail, Group customersHolder, Group ratesHolder) throws IOException, SQLException {
+    private void settle(Mail mail, List<Night.File> files) throws IOException, SQLException {
+        List<String> names = files.stream().map(Night.File::name).toList();
+        Group customersHolder = holderOf(names.indexOf("customers/customers"), mail.shard());
+        Group ratesHolder = holderOf(names.indexOf("rates/rates"), mail.shard());
         int shards = mail.shard().count();
         int reducerCount = Math.min(shards, mostReducers);
         Group all = new Group(0, shards);
         Group reducers = new Group(shards - reducerCount, reducerCount);
         Group owners = new Group(0, Math.ceilDiv(reducerCount, REDUCERS_PER_OWNER));
 
+        declareInput(mail, "events", files);
         mail.run(all, "expect/scan");
         if (hard) {
             mail.copy(all, LEADER, "own_legs");
@@ -69,9 +67,11 @@ public record Expectation(Night night, Path input, boolean hard, int mostReducer
         }
         mail.scatter("events", "shipment_id", all, reducers);
         // Everybody waits for the slowest scan, so its shard does this while the reducers fetch.
+        declareInput(mail, "customers", files);
         mail.run(customersHolder, "expect/customers");
         mail.send(customersHolder, "holds");
         mail.send(customersHolder, "customers");
+        declareInput(mail, "rates", files);
         mail.run(ratesHolder, "expect/rates");
         mail.send(ratesHolder, "rates");
         mail.gather("events", all, reducers);
@@ -104,28 +104,41 @@ public record Expectation(Night night, Path input, boolean hard, int mostReducer
         }
     }
 
-    private List<Path> eventFiles(List<String> names, Shard shard) throws IOException {
-        List<Path> files = new ArrayList<>();
-        for (int index = 0; index < names.size(); index++) {
-            if (holdsEvents(names.get(index)) && holderOf(index, shard).has(shard)) {
-                Path file = file(names.get(index));
-                if (!Files.exists(file)) {
-                    throw new ReckonException(
-                            ReckonException.Kind.USAGE,
-                            file + " is missing. Give the --events and --share with which the night was generated.");
-                }
-                files.add(file);
-            }
+    private void declareInput(Mail mail, String table, List<Night.File> files) throws IOException, SQLException {
+        List<Night.File> own = IntStream.range(0, files.size())
+                .filter(file -> holderOf(file, mail.shard()).has(mail.shard()))
+                .mapToObj(files::get)
+                .filter(file -> file.name().startsWith(table + "/"))
+                .toList();
+        if (!own.isEmpty()) {
+            mail.database().execute("CREATE VIEW input_" + table + " AS " + rowsOf(own));
         }
-        return files;
     }
 
-    private Path file(String name) throws IOException {
-        return input.toRealPath().resolve(name + ".parquet");
+    private String rowsOf(List<Night.File> files) throws IOException {
+        if (input == null) {
+            return generated(files);
+        }
+        List<Path> paths = new ArrayList<>();
+        for (Night.File file : files) {
+            Path path = input.toRealPath().resolve(file.name() + ".parquet");
+            if (!Files.exists(path)) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        path + " is missing. Give the --events and --share with which the night was generated.");
+            }
+            paths.add(path);
+        }
+        return Database.reading(paths);
     }
 
-    private static boolean holdsEvents(String name) {
-        return name.startsWith("events/");
+    /** In halves, since DuckDB bounds how deeply a query nests. */
+    private static String generated(List<Night.File> files) {
+        int half = files.size() / 2;
+        return half == 0
+                ? files.getFirst().query()
+                : "(%s) UNION ALL (%s)"
+                        .formatted(generated(files.subList(0, half)), generated(files.subList(half, files.size())));
     }
 
     private static Group holderOf(int file, Shard shard) {

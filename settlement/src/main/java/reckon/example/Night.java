@@ -17,8 +17,9 @@ import java.util.stream.IntStream;
  *
  * @param risingIds whether it continues the day before's night of the same size and seed, with higher ids of shipments
  *     and some of that night's events
+ * @param uploads how many files each depot sends, or 0 for files of two million events. The rows do not depend on it.
  */
-public record Night(long events, long seed, LocalDate day, boolean risingIds) {
+public record Night(long events, long seed, LocalDate day, boolean risingIds, int uploads) {
     public static final String USUAL_DAY = "2027-01-04";
 
     private static final int DEPOTS = 900;
@@ -28,14 +29,31 @@ public record Night(long events, long seed, LocalDate day, boolean risingIds) {
     private static final int ROWS_PER_FILE = 2_000_000;
 
     /** @param name the path without its extension */
-    public record File(String name, String query) {}
+    public record File(String name, String template, Map<String, Object> values) {
+        public String query() {
+            return fill(template, values);
+        }
+
+        public boolean holdsEvents() {
+            return name.startsWith("events/");
+        }
+    }
 
     public Night(long events, long seed, LocalDate day) {
-        this(events, seed, day, false);
+        this(events, seed, day, false, 0);
     }
 
     public Night withRisingIds(boolean rising) {
-        return new Night(events, seed, day, rising);
+        return new Night(events, seed, day, rising, uploads);
+    }
+
+    public Night withUploads(int filesOfEachDepot) {
+        return new Night(events, seed, day, risingIds, filesOfEachDepot);
+    }
+
+    /** The same files with other rows. */
+    Night mistaken() {
+        return new Night(events, seed + 1, day, risingIds, uploads);
     }
 
     public List<File> files() throws IOException {
@@ -48,23 +66,17 @@ public record Night(long events, long seed, LocalDate day, boolean risingIds) {
         for (int depot = 1; depot <= DEPOTS; depot++) {
             long end = (long) Math.rint(events * (sum(weights, depot) / sum(weights, DEPOTS)));
             String code = String.format(Locale.ROOT, "%03d", depot);
-            for (long start = first; start < end; start += ROWS_PER_FILE) {
-                String name = String.format(Locale.ROOT, "events/depot-%s-%03d", code, (start - first) / ROWS_PER_FILE);
-                Map<String, Object> upload = Map.of(
-                        "depot",
-                        depot,
-                        "depot_code",
-                        code,
-                        "first",
-                        start,
-                        "end",
-                        Math.min(end, start + ROWS_PER_FILE));
-                files.add(new File(name, fill(template, upload)));
+            long rows = uploads == 0 ? ROWS_PER_FILE : Math.ceilDiv(end - first, uploads);
+            for (long start = first; start < end; start += rows) {
+                String name = String.format(Locale.ROOT, "events/depot-%s-%03d", code, (start - first) / rows);
+                Map<String, Object> upload =
+                        Map.of("depot", depot, "depot_code", code, "first", start, "end", Math.min(end, start + rows));
+                files.add(new File(name, template, upload));
             }
             first = end;
         }
-        files.add(new File("customers/customers", template("customers")));
-        files.add(new File("rates/rates", template("rates")));
+        files.add(new File("customers/customers", template("customers"), Map.of()));
+        files.add(new File("rates/rates", template("rates"), Map.of()));
         return files;
     }
 

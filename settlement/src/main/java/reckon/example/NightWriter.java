@@ -2,13 +2,11 @@ package reckon.example;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -57,33 +55,41 @@ public final class NightWriter {
     private NightWriter() {}
 
     public static Written write(Night night, Path folder, Format format, Share share) throws IOException {
-        List<Night.File> files = night.files();
-        // The audit reads only first copies, so it can begin while the others are written.
-        List<Night.File> mine = IntStream.range(0, files.size())
-                .filter(share::holds)
-                .boxed()
-                .sorted(Comparator.comparing(file -> Share.firstHolder(file, share.machines()) != share.machine()))
-                .map(files::get)
-                .toList();
-        var next = new ConcurrentLinkedQueue<>(mine);
-        IntStream.range(0, Runtime.getRuntime().availableProcessors())
-                .parallel()
-                .forEach(_ -> drain(next, folder, format));
-        return new Written(mine.size(), files.size());
+        return write(night, folder.toString(), format, share, Arrival.ALL);
     }
 
-    private static void drain(Queue<Night.File> files, Path folder, Format eventFormat) {
+    /** @param place a folder, or an {@code s3://} address */
+    public static Written write(Night night, String place, Format format, Share share, Arrival arrival)
+            throws IOException {
+        NightPlace target = NightPlace.at(place);
+        Arrival.Changes mine = arrival.of(night, share::holds);
+        var next = new ConcurrentLinkedQueue<>(mine.written());
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(_ -> drain(next, target, format));
+        for (String name : mine.withdrawn()) {
+            target.delete(pathOf(name, format));
+        }
+        return new Written(mine.written().size(), night.files().size());
+    }
+
+    private static String pathOf(String name, Format format) {
+        return name + "." + format.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void drain(Queue<Night.File> files, NightPlace target, Format eventFormat) {
         Properties oneThread = new Properties();
         oneThread.setProperty("threads", "1");
         oneThread.setProperty("async_threads", "0");
         try (Connection database = DriverManager.getConnection("jdbc:duckdb:", oneThread);
                 Statement statement = database.createStatement()) {
             for (Night.File file = files.poll(); file != null; file = files.poll()) {
-                Format format = file.name().startsWith("events/") ? eventFormat : Format.PARQUET;
-                Path path = folder.resolve(file.name() + "." + format.name().toLowerCase(Locale.ROOT));
-                Files.createDirectories(path.getParent());
-                statement.execute(
-                        "COPY (" + file.query() + ") TO " + Sql.literal(path.toString()) + " (FORMAT " + format + ")");
+                Format format = file.holdsEvents() ? eventFormat : Format.PARQUET;
+                String query = file.query();
+                target.write(
+                        pathOf(file.name(), format),
+                        path -> statement.execute("COPY (" + query + ") TO " + Sql.literal(path.toString())
+                                + " (FORMAT " + format + ")"));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

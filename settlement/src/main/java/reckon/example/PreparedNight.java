@@ -21,7 +21,8 @@ public record PreparedNight(Path pipeline, Path input, Path expected, Map<String
             throws IOException {
         Path folder = Files.createDirectories(parent.toAbsolutePath()
                 .resolve(String.format(Locale.ROOT, "%s-%d-%d-%s", format, night.events(), night.seed(), night.day())
-                        .toLowerCase(Locale.ROOT)));
+                                .toLowerCase(Locale.ROOT)
+                        + (night.uploads() == 0 ? "" : "-" + night.uploads())));
         String name = hard ? "hard" : "settlement";
         String sql = Settlement.sql(hard, format);
         Map<String, String> variables = Map.of("day", night.day().toString());

@@ -119,6 +119,15 @@ class AuditTest {
     }
 
     @Test
+    void needsNoInput() throws IOException {
+        var _ = Meeting.inParallel(IntStream.range(0, SHARDS).boxed().toList(), index -> {
+            new Expectation(NIGHT, null, false, 2).compute(shard(index, SHARDS, "generated"));
+            return index;
+        });
+        assertThat(wrong("generated", tablesIn("main"))).isEmpty();
+    }
+
+    @Test
     void comparesTheSeriesThatTheClientPrinted() {
         AuditedRun run = new AuditedRun("run", "1", List.of(), new TreeMap<>(Map.of("STM", new Numbers(5, 9, false))));
         String printed = "{\"series\": {\"STM\": {\"first\": 5, \"last\": 9, \"new\": false}}}";

@@ -1,0 +1,83 @@
+"""Prints what this Linux machine is doing, as a line of JSON every half second, until it is ended.
+
+With a worker's process and log it also records where that worker's slots stand. It asks the JVM
+for its threads with SIGQUIT, and reads the answer from the log.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+from typing import TextIO
+
+PERIOD_SECONDS = 0.5
+PERIODS_TO_A_DUMP = 2
+SECTOR_BYTES = 512
+SLOT = re.compile(r'^"task-\d+".*\n\s+java\.lang\.Thread\.State: (\w+).*\n((?:\t.*\n)*)', re.M)
+OUR_CLASS = re.compile(r"\tat reckon\.(?:[a-z0-9]+\.)*([A-Z]\w*)")
+
+
+def fields(path: str) -> list[list[str]]:
+    return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
+
+
+def counters() -> dict[str, float]:
+    user, nice, system, idle, disk_wait, irq, soft, stolen = map(int, fields("/proc/stat")[0][1:9])
+    links = [line for line in fields("/proc/net/dev")[2:] if line[0] != "lo"]
+    disks = [line for line in fields("/proc/diskstats") if Path("/sys/block", line[2]).exists()]
+    # A tunnel's bytes pass two devices, so the busiest one counts.
+    return {
+        "user": user + nice,
+        "system": system + irq + soft,
+        "idle": idle,
+        "disk_wait": disk_wait,
+        "stolen": stolen,
+        "received": max((int(link[1]) for link in links), default=0),
+        "sent": max((int(link[9]) for link in links), default=0),
+        "disk_read": sum(int(disk[5]) for disk in disks) * SECTOR_BYTES,
+        "disk_written": sum(int(disk[9]) for disk in disks) * SECTOR_BYTES,
+    }
+
+
+def process_ticks(pid: int) -> int:
+    after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return int(after_name[11]) + int(after_name[12])
+
+
+def slots(log: TextIO) -> Counter[str]:
+    """Counts the slots of the dump that was last asked for, by the class in which each waits."""
+    found: Counter[str] = Counter()
+    for state, stack in SLOT.findall(log.read()):
+        ours = OUR_CLASS.search(stack)
+        found["free" if not ours else "running" if state == "RUNNABLE" else ours[1]] += 1
+    return found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--worker", type=int, metavar="PID")
+    parser.add_argument("--log", type=Path)
+    options = parser.parse_args()
+    log = options.log.open(errors="replace") if options.worker else None
+    if log:
+        log.seek(0, os.SEEK_END)
+    turn = 0
+    while True:
+        line: dict[str, object] = {"time": time.time(), **counters()}
+        if log:
+            line["worker"] = process_ticks(options.worker)
+            if turn % PERIODS_TO_A_DUMP == 0:
+                line["slots"] = slots(log)
+            elif Path(f"/proc/{options.worker}/exe").resolve().name == "java":
+                os.kill(options.worker, signal.SIGQUIT)
+        print(json.dumps(line), flush=True)
+        turn += 1
+        time.sleep(PERIOD_SECONDS)
+
+
+if __name__ == "__main__":
+    main()
