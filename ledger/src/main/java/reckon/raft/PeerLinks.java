@@ -39,7 +39,7 @@ final class PeerLinks implements AutoCloseable {
      * Raised whenever the ledger's records gain a field, also within one stored format: a member of an earlier release
      * would drop it from its snapshots.
      */
-    static final int RELEASE = 7;
+    static final int RELEASE = 8;
 
     enum Wish {
         REPORT,
