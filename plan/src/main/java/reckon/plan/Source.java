@@ -7,8 +7,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pinned files behind one {@link SourceSpec}, sorted by path, and the columns that they share.
+ *
+ * @param stable set by the planner; null if no stored rows may stand for its files
  */
-public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
+public record Source(
+        SourceSpec spec,
+        List<Field> fields,
+        List<PinnedFile> files,
+        Pinning pinning,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StableScan stable) {
+    public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
+        this(spec, fields, files, pinning, null);
+    }
 
     /**
      * @param bytes the column's stored size over all files; an estimate for CSV
@@ -47,7 +57,15 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
     }
 
     public Source with(Pinning other) {
-        return new Source(spec, fields, files, other);
+        return new Source(spec, fields, files, other, stable);
+    }
+
+    public Source withFiles(List<PinnedFile> others) {
+        return new Source(spec, fields, others, pinning, stable);
+    }
+
+    public Source withStable(@Nullable StableScan other) {
+        return new Source(spec, fields, files, pinning, other);
     }
 
     /** A column for each field, whose id is the field's position. */

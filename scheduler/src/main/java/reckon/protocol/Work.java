@@ -50,10 +50,7 @@ public record Work(StagePlan plan, RunSettings settings) {
 
     private Work with(IntFunction<List<Source.PinnedFile>> files, IntFunction<List<List<Split>>> splits) {
         List<Source> sources = IntStream.range(0, plan.sources().size())
-                .mapToObj(index -> {
-                    Source source = plan.sources().get(index);
-                    return new Source(source.spec(), source.fields(), files.apply(index), source.pinning());
-                })
+                .mapToObj(index -> plan.sources().get(index).withFiles(files.apply(index)))
                 .toList();
         List<Stage> stages = plan.stages().stream()
                 .map(stage -> new Stage(

@@ -216,7 +216,9 @@ class RulesTest {
 
     @Test
     void aFilterThatCanRaiseHasASafeCopyBelowAJoinThatMultipliesItsRows() {
-        String sql = "SELECT a.shipment FROM e a JOIN %s b USING (customer) WHERE abs(a.amount) >= 0.5";
+        // The second scan leaves the source without a stable filter, which would be there whatever it saves.
+        String sql = "SELECT a.shipment FROM e a JOIN %s b USING (customer) WHERE abs(a.amount) >= 0.5"
+                + " UNION ALL SELECT leg FROM read_parquet('events/*.parquet')";
         assertThat(rewrites.check(Rule.MOVE_FILTERS, sql.formatted("(SELECT region AS customer FROM c)"))
                         .filtersOn(Rel.Scan.class))
                 .anyMatch(filter -> filter.contains("try(abs(amount)"));

@@ -62,11 +62,7 @@ final class ListedChecksums {
     Source withComparedCopies(Source source) {
         return source.spec().published()
                 ? source
-                : new Source(
-                        source.spec(),
-                        source.fields(),
-                        Lists.map(source.files(), this::withComparedCopies),
-                        source.pinning());
+                : source.withFiles(Lists.map(source.files(), this::withComparedCopies));
     }
 
     private PinnedFile withComparedCopies(PinnedFile file) {

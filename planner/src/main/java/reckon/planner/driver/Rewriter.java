@@ -1,7 +1,13 @@
 package reckon.planner.driver;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
+import reckon.plan.Source;
+import reckon.plan.StableScan;
 import reckon.planner.PlanOptions;
 import reckon.planner.PlanSize;
 import reckon.planner.Rule;
@@ -24,6 +30,7 @@ import reckon.planner.rewrite.filter.MoveFilters;
 import reckon.planner.rewrite.filter.ReduceByKey;
 import reckon.planner.rewrite.filter.SieveJoins;
 import reckon.planner.rewrite.filter.SkipUnwantedValues;
+import reckon.planner.rewrite.filter.StableFilters;
 import reckon.planner.rewrite.join.LookUpClaims;
 import reckon.planner.rewrite.join.NarrowRows;
 import reckon.planner.rewrite.join.OrderJoins;
@@ -55,7 +62,10 @@ public final class Rewriter {
         this.context = context;
     }
 
-    public static Rewritten rewrite(Pipeline pipeline, Statistics statistics, PlanOptions options) {
+    public static Rewritten rewrite(Pipeline bound, Statistics statistics, PlanOptions options) {
+        Pipeline pipeline = options.enabled(Rule.MOVE_FILTERS) && options.enabled(Rule.PRUNE_COLUMNS)
+                ? withStableScans(bound)
+                : bound.withSources(Lists.map(bound.sources(), source -> source.withStable(null)));
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, statistics, options));
         rewriter.fixMeaning();
         rewriter.spreadLargeGroups();
@@ -65,14 +75,37 @@ public final class Rewriter {
         return new Rewritten(rewriter.pipeline, rewriter.context.notes());
     }
 
+    /** A source that has its {@link StableScan} keeps it. The answer depends on no size, sample or option. */
+    public static Pipeline withStableScans(Pipeline bound) {
+        Predicate<Source> lacksOne = source -> source.stable() == null && StableFilters.suits(source);
+        if (bound.sources().stream().noneMatch(lacksOne)) {
+            return bound;
+        }
+        Rewriter rewriter = movingFilters(bound, true);
+        rewriter.run(DropUnreadViews::apply);
+        rewriter.run(PruneColumns::apply);
+        List<Source> sources = new ArrayList<>();
+        for (Source source : bound.sources()) {
+            sources.add(
+                    lacksOne.test(source)
+                            ? source.withStable(StableFilters.find(rewriter.pipeline, sources.size()))
+                            : source);
+        }
+        return bound.withSources(List.copyOf(sources));
+    }
+
     /** Only so far that each filter is as near to its scan as it can be. */
     public static Pipeline withFiltersMoved(Pipeline pipeline, boolean atAnyCost) {
+        return movingFilters(pipeline, atAnyCost).pipeline;
+    }
+
+    private static Rewriter movingFilters(Pipeline pipeline, boolean atAnyCost) {
         PlanOptions options =
                 PlanOptions.defaults(new PlanOptions.Cluster(1, 1, 1, 1L << 30)).allowingGaps();
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, Statistics.NONE, options));
         rewriter.fixMeaning();
         rewriter.moveFilters(atAnyCost);
-        return rewriter.pipeline;
+        return rewriter;
     }
 
     /** Settles all that SQL leaves open, from the pipeline as written, so that no rule can change a result. */
@@ -134,6 +167,7 @@ public final class Rewriter {
         run(DropUnreadViews::apply);
         boolean prunes = context.options.enabled(Rule.PRUNE_COLUMNS) || BreakTies.ordersEqualForms(pipeline);
         run(prunes ? PruneColumns::apply : BreakTies::onRemainingColumns);
+        run(StableFilters::putFirst);
         run(FreshIds::apply);
     }
 

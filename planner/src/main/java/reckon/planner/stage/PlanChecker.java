@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import reckon.plan.Column;
 import reckon.plan.Edge;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.plan.StableScan;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
@@ -47,6 +49,7 @@ public final class PlanChecker {
         boolean agreed = plan.makesChoice(stage.id());
         for (Stage.Step step : stage.steps()) {
             step.body().operators().forEach(this::checkOperator);
+            checkScans(step.body(), List.of());
             if (step.body().operators().anyMatch(Operands::makesChoice)) {
                 require(agreed, "makes a choice that no round agrees");
                 require(step.sinks().stream().allMatch(Stage.Sink.Send.class::isInstance), "writes a choice");
@@ -55,6 +58,23 @@ public final class PlanChecker {
             step.sinks().forEach(sink -> checkSink(sink, columns, agreed, sent));
             require(steps.put(step.name(), columns) == null, "has two steps of one name");
         }
+    }
+
+    /** A scan must meet no column and no row that its source's stored rows lack. */
+    private void checkScans(Rel rel, List<Expr> above) {
+        StableScan stable =
+                rel instanceof Rel.Scan scan ? plan.sources().get(scan.source()).stable() : null;
+        if (stable != null) {
+            List<Expr> first = stable.termsOver(rel.columns());
+            require(
+                    first.equals(above.subList(0, Math.min(first.size(), above.size()))),
+                    "does not test its source's stable filter first");
+            require(
+                    stable.equals(StableScan.of(Lists.join(stable.columns(), rel.columns()), stable.filter())),
+                    "scans a column that its source's stable scan lacks");
+        }
+        List<Expr> own = rel instanceof Rel.Filter filter ? filter.predicate().conjuncts() : List.of();
+        rel.inputs().forEach(input -> checkScans(input, own));
     }
 
     private void checkSink(Stage.Sink sink, List<Column> columns, boolean choice, BitSet sent) {

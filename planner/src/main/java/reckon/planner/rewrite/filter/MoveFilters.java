@@ -11,6 +11,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
+import reckon.plan.Source;
 import reckon.planner.ExprText;
 import reckon.planner.Growth;
 import reckon.planner.Rule;
@@ -43,7 +44,13 @@ public final class MoveFilters {
     /** @param atAnyCost as in {@link FilterLanding} */
     public static Pipeline apply(Pipeline pipeline, Context context, boolean atAnyCost) {
         FilterLanding landing = new FilterLanding(
-                new KnownPredicates(pipeline), context.estimator(pipeline), new Guards(pipeline), atAnyCost);
+                new KnownPredicates(pipeline),
+                context.estimator(pipeline),
+                new Guards(pipeline),
+                atAnyCost,
+                pipeline.sources().stream()
+                        .map(Source::stable)
+                        .anyMatch(stable -> stable != null && stable.dropsRows()));
         Map<String, List<Expr>> wantedByReaders = new HashMap<>();
         List<Step> steps = new ArrayList<>();
         for (Step step : pipeline.steps().reversed()) {
@@ -64,7 +71,7 @@ public final class MoveFilters {
             // A join condition is worth having whatever the sample says.
             if (leadsToCrossProduct(step.body())) {
                 filters.add(new MovingFilter(filter.predicate(), false));
-            } else if (landing.pays(step.body(), filter.predicate())) {
+            } else if (landing.goesOn(step.body(), filter.predicate())) {
                 filters.add(filter);
                 if (wanted.size() > 1) {
                     site.applied(
@@ -183,7 +190,7 @@ public final class MoveFilters {
                 operator instanceof Rel.Aggregate || operator instanceof Rel.Dedup || operator instanceof Rel.Window;
         if (!groups) {
             destination.add(filter);
-        } else if (!filter.optional() || landing.pays(input, filter.predicate())) {
+        } else if (!filter.optional() || landing.goesOn(input, filter.predicate())) {
             destination.add(new MovingFilter(filter.predicate(), false));
             site.applied(
                     Rule.MOVE_FILTERS,
