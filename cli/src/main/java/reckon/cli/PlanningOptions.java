@@ -18,6 +18,7 @@ import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
 import reckon.local.LocalCluster;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.planner.PlanOptions;
 import reckon.sql.bind.RejectTable;
@@ -139,6 +140,7 @@ final class PlanningOptions {
                 priority.text(),
                 PipelineFile.placesOf(pipeline.mounts),
                 waivers.dropKeys(),
-                waivers.allowStale());
+                waivers.allowStale(),
+                Project.NONE);
     }
 }

@@ -24,7 +24,7 @@ final class TokenCommand {
             @Option(
                             names = "--role",
                             required = true,
-                            paramLabel = "reader|submitter|operator",
+                            paramLabel = "reader|analyst|submitter|operator",
                             description = "What it may do.")
                     String role,
             @Mixin ClusterOptions cluster,

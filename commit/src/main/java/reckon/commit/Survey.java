@@ -65,7 +65,8 @@ public record Survey(
 
     /** Then whatever takes a request for each run, or a listing of them all, is left to the audits. */
     public static boolean hasLongHistory(LedgerView view) {
-        return view.warehouse().isPresent() && view.published().all().size() > SHORT_HISTORY_RUNS;
+        return view.warehouse().isPresent()
+                && view.publishedAnywhere().mapToInt(runs -> runs.all().size()).sum() > SHORT_HISTORY_RUNS;
     }
 
     private static Later<Survey> take(Term term, boolean isWhole) {

@@ -8,7 +8,6 @@ import reckon.commit.Later.Done;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
-import reckon.plan.Comparisons;
 import reckon.plan.Lists;
 import reckon.plan.Trials;
 
@@ -26,12 +25,13 @@ final class TrialExpiry {
     void expireWhatIsDue() {
         List<Run> ended = inOrderOfEnds(
                 Lists.filter(term.read(LedgerView::trials), run -> !run.state().isUndecided()));
-        // Comparisons are counted apart, so that none displaces the trial that it compares.
-        List<Run> due = Lists.grouped(ended, run -> run.key().startsWith(Comparisons.KEY_PREFIX)).stream()
-                .flatMap(alike -> alike.stream()
-                        .filter(run -> alike.indexOf(run) < alike.size() - Trials.MOST_KEPT
-                                || run.terms().hasExpiredAt(term.now.epochMillis())))
-                .toList();
+        // Each kind is counted apart, so that no comparison displaces the trial that it compares. So is each project.
+        List<Run> due =
+                Lists.grouped(ended, run -> List.of(run.profile().project(), Trials.kindOf(run.shortKey()))).stream()
+                        .flatMap(alike -> alike.stream()
+                                .filter(run -> alike.indexOf(run) < alike.size() - Trials.MOST_KEPT
+                                        || run.terms().hasExpiredAt(term.now.epochMillis())))
+                        .toList();
         if (underWay.isDone() && !due.isEmpty()) {
             underWay = Later.each(due, run -> term.apply(new Command.Expire(run.id())));
             term.detach(underWay);

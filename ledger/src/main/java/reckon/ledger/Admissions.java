@@ -27,7 +27,8 @@ final class Admissions {
         }
         Optional<Refused> refused = unlessReplaceable(admit.key(), admit.profile())
                 .or(() -> unlessFirstBill(admit))
-                .or(() -> book.unlessRoomFor(admit.terms().priority()));
+                .or(() -> book.unlessRoomFor(
+                        admit.terms().priority(), admit.profile().project()));
         if (refused.isPresent()) {
             return refused.get();
         }
@@ -92,14 +93,16 @@ final class Admissions {
     }
 
     Optional<Refused> unlessReplaceable(String key, RunProfile profile) {
-        return Replacements.unlessReplaceable(key, profile, book.published());
+        return new ProjectRules(book)
+                .unlessInPlace(key, profile)
+                .or(() -> Replacements.unlessReplaceable(key, profile, book.published(profile.project())));
     }
 
     /** It is left to the run's turn if a replacement under way may release keys, or a new plan may claim other ones. */
     private Optional<Refused> unlessFirstBill(Command.Admit admit) {
         boolean mayChange =
                 book.undecided().stream().anyMatch(open -> open.profile().replaces() != null)
-                        || !book.published().isCurrent(admit.profile(), admit.seen());
+                        || !book.published(admit.profile().project()).isCurrent(admit.profile(), admit.seen());
         return mayChange
                 ? Optional.empty()
                 : IndexRules.beforeStart(

@@ -1,7 +1,10 @@
 package reckon.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,9 +15,12 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
@@ -47,8 +53,10 @@ final class Book implements LedgerView {
             List<Token> tokens,
             List<Change.Remembered> remembered,
             List<String> unconfirmedFailures,
-            SortedMap<String, Long> machines) {
+            SortedMap<String, Long> machines,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Project> projects) {
         Stored {
+            projects = Objects.requireNonNullElse(projects, List.of());
             machines = Objects.requireNonNullElse(machines, Collections.emptySortedMap());
             unconfirmedFailures = Objects.requireNonNullElse(unconfirmedFailures, List.of());
             remembered = Objects.requireNonNullElse(remembered, List.of());
@@ -89,6 +97,7 @@ final class Book implements LedgerView {
     private final SortedMap<String, RunCheck> checks = new TreeMap<>();
 
     private final SortedMap<String, Token> tokens = new TreeMap<>();
+    private final SortedMap<String, Project> projects = new TreeMap<>();
 
     private Measurements measurements = Measurements.NONE;
     private SortedMap<String, Long> machines = Collections.emptySortedMap();
@@ -97,10 +106,10 @@ final class Book implements LedgerView {
     private final List<Change> changes = new ArrayList<>();
     private final Turns turns = new Turns(this);
 
-    /** Made from the runs when it is next needed. */
-    private @Nullable PublishedRuns published;
+    /** By project. Each is made from the runs when it is next needed. */
+    private final Map<String, PublishedRuns> published = new ConcurrentHashMap<>();
 
-    private @Nullable PublishedRuns publishedButLatest;
+    private final Map<String, PublishedRuns> publishedButLatest = new HashMap<>();
     private @Nullable List<Run> failed;
 
     Book() {}
@@ -121,8 +130,8 @@ final class Book implements LedgerView {
         copy.idsByKey = idsByKey.settled().copy();
         copy.executions.putAll(executions);
         copy.trials.putAll(trials);
-        copy.published = published;
-        copy.publishedButLatest = publishedButLatest;
+        copy.published.putAll(published);
+        copy.publishedButLatest.putAll(publishedButLatest);
         return copy;
     }
 
@@ -133,6 +142,7 @@ final class Book implements LedgerView {
         ledgerIds.addAll(stored.ledgerIds());
         appliedIndex = stored.appliedIndex();
         series.putAll(stored.series());
+        stored.projects().forEach(this::store);
         for (Run run : Lists.join(older, stored.runs())) {
             store(run);
             Execution execution = stored.executions().get(run.id());
@@ -184,7 +194,8 @@ final class Book implements LedgerView {
                 tokens(),
                 List.copyOf(remembered.values()),
                 unconfirmedFailures(),
-                machines);
+                machines,
+                projects());
     }
 
     /** Begins a decision. */
@@ -303,6 +314,10 @@ final class Book implements LedgerView {
         make(new Change.TokenChanged(token));
     }
 
+    void note(Project project) {
+        make(new Change.ProjectChanged(project));
+    }
+
     void note(TicketRecord ticket) {
         make(new Change.Ticketed(ticket));
     }
@@ -345,6 +360,7 @@ final class Book implements LedgerView {
             case Change.Measured measured -> measurements = measured.measurements();
             case Change.Checked(RunCheck check) -> checks.put(check.runId(), check);
             case Change.TokenChanged(Token token) -> tokens.put(token.name(), token);
+            case Change.ProjectChanged(Project project) -> store(project);
             case Change.Bound bound -> warehouse = bound.mark();
             case Change.TurnedAway(Refusal refusal) -> {
                 refusals.add(refusal);
@@ -360,8 +376,19 @@ final class Book implements LedgerView {
         }
     }
 
+    private void store(Project project) {
+        if (!projects.containsKey(project.name())) {
+            forgetPublished();
+        }
+        projects.merge(project.name(), project, BinaryOperator.maxBy(Comparator.comparingLong(Project::revision)));
+    }
+
     /** {@link #copy} must copy whatever this derives. */
     private void store(Run run) {
+        if (!isPlace(run.profile().project())) {
+            // A recovery has gone on without its declaration. Its keys must not fall outside projects.
+            store(new Project(run.profile().project(), List.of(), 0));
+        }
         String earlier = idsByKey.put(run.key(), run.id());
         if (earlier != null && !earlier.equals(run.id())) {
             Run former = Objects.requireNonNull(runsById.remove(earlier));
@@ -398,19 +425,26 @@ final class Book implements LedgerView {
         return run.state().isCommitted() || run.state() == Run.State.VOID;
     }
 
+    private static boolean isPublishedIn(String project, Run run) {
+        return isInPublished(run) && run.profile().project().equals(project);
+    }
+
     /** The usual change is to the latest run, and takes no pass over the others. */
     private void republish(Run run, @Nullable Run before) {
+        String project = run.profile().project();
         boolean isLatest = runs().reversed().stream()
                 .takeWhile(other -> !other.id().equals(run.id()))
-                .noneMatch(Book::isInPublished);
-        PublishedRuns earlier = before != null && isInPublished(before) ? publishedButLatest : published;
-        published = isLatest && earlier != null ? earlier.followedBy(run).orElse(null) : null;
-        publishedButLatest = published == null ? null : earlier;
+                .noneMatch(other -> isPublishedIn(project, other));
+        PublishedRuns earlier = (before != null && isInPublished(before) ? publishedButLatest : published).get(project);
+        PublishedRuns next =
+                isLatest && earlier != null ? earlier.followedBy(run).orElse(null) : null;
+        published.compute(project, (_, _) -> next);
+        publishedButLatest.compute(project, (_, _) -> next == null ? null : earlier);
     }
 
     private void forgetPublished() {
-        published = null;
-        publishedButLatest = null;
+        published.clear();
+        publishedButLatest.clear();
     }
 
     private void forget(String runId) {
@@ -558,12 +592,26 @@ final class Book implements LedgerView {
     }
 
     @Override
-    public PublishedRuns published() {
-        if (published == null) {
-            published = new PublishedRuns(
-                    runsById.values().stream().filter(Book::isInPublished).toList(), amendments);
+    public PublishedRuns published(String project) {
+        if (!isPlace(project)) {
+            return new PublishedRuns(project, List.of(), List.of());
         }
-        return published;
+        return published.computeIfAbsent(
+                project,
+                _ -> new PublishedRuns(
+                        project,
+                        Lists.filter(runs(), run -> isPublishedIn(project, run)),
+                        new ProjectRules(this).amendmentsIn(project)));
+    }
+
+    @Override
+    public List<Project> projects() {
+        return List.copyOf(projects.values());
+    }
+
+    @Override
+    public Optional<Project> project(String name) {
+        return Optional.ofNullable(projects.get(name));
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Project;
 import reckon.plan.WarehouseMark;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
@@ -44,6 +45,9 @@ sealed interface Change {
 
     /** In place of the one with its name. */
     record TokenChanged(Token token) implements Change {}
+
+    /** It counts unless a later revision is known. */
+    record ProjectChanged(Project project) implements Change {}
 
     record Bound(WarehouseMark mark) implements Change {}
 

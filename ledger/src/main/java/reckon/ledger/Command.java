@@ -303,6 +303,13 @@ public sealed interface Command {
 
     record Revoke(String name) implements Command {}
 
+    /**
+     * Creates a project, or gives one other input roots.
+     *
+     * @param isNew whether it must not exist yet, unless with these very roots
+     */
+    record Declare(String project, List<String> inputRoots, boolean isNew) implements Command {}
+
     /** Once it is applied, a local read sees everything that was committed before it was submitted. */
     record NoOp() implements Command {}
 

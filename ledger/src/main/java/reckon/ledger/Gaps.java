@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.published.RunProfile;
@@ -43,7 +44,9 @@ public record Gaps(PublishedRuns published, String index) {
     Stream<String> patternsFor(List<Run> others, List<String> keys) {
         List<String> own = Lists.join(keys, ownKeys());
         return others.reversed().stream()
-                .map(run -> AdoptAdvice.patternsOf(run.key()))
+                .map(run -> Lists.map(
+                        AdoptAdvice.patternsOf(run.shortKey()),
+                        pattern -> Project.fullName(published.project(), pattern)))
                 .distinct()
                 .flatMap(patterns -> patterns.stream()
                         .filter(pattern -> own.stream().noneMatch(each -> FilenameUtils.wildcardMatch(each, pattern)))

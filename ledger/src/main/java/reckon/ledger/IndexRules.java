@@ -23,6 +23,7 @@ final class IndexRules {
     private static final int NAMED_RUNS = 10;
 
     private final Book book;
+    private final PublishedRuns published;
     private final Indexes indexes;
     private final String key;
     private final RunProfile profile;
@@ -37,16 +38,17 @@ final class IndexRules {
         this.isTrial = isTrial;
         this.book = book;
         this.profile = profile;
-        indexes = book.published().indexes();
+        published = book.published(profile.project());
+        indexes = published.indexes();
     }
 
     static Optional<Refused> beforeStart(Book book, String key, RunProfile profile, boolean isTrial) {
         List<Run> ahead = book.undecided().stream()
                 .takeWhile(run -> !run.key().equals(key))
-                .filter(run -> !run.isTrial())
+                .filter(run -> !run.isTrial() && run.profile().project().equals(profile.project()))
                 .toList();
         // The loser of two corrections would otherwise be told only that the winner has its keys.
-        return Replacements.unlessReplaceable(key, profile, book.published())
+        return Replacements.unlessReplaceable(key, profile, book.published(profile.project()))
                 .filter(refused -> refused.reason() == Reason.ALREADY_REPLACED)
                 .or(() -> new IndexRules(book, key, profile, isTrial, ahead)
                         .judge(profile.use().series()));
@@ -63,7 +65,7 @@ final class IndexRules {
         Optional<String> compared = seen.stream()
                 .filter(item -> item.startsWith(Indexes.VERSION_PREFIX))
                 .findFirst();
-        return compared.equals(book.published().indexes().versionFor(profile))
+        return compared.equals(book.published(profile.project()).indexes().versionFor(profile))
                 ? new IndexRules(book, key, profile, false, List.of()).judge(series)
                 : Optional.of(
                         new Refused(
@@ -75,11 +77,11 @@ final class IndexRules {
         if (profile.indexes() == null) {
             return Optional.empty();
         }
-        List<Run> sharing = book.published().drawingFrom(series, profile.replaces());
+        List<Run> sharing = published.drawingFrom(series, profile.replaces());
         List<Claims> claims = profile.use().claims();
         return Stream.of(
                         claims.stream().map(this::otherColumns),
-                        book.published().find(profile.replaces()).stream().map(this::released),
+                        published.find(profile.replaces()).stream().map(this::released),
                         claims.stream().map(own -> unadopted(own.index(), series)),
                         claims.stream().map(own -> MovedIndexes.objection(book, profile, own)),
                         indexes.oneOfEachKind(sharing).stream().map(run -> undeclared(run, series)),
@@ -87,7 +89,8 @@ final class IndexRules {
                         claims.stream().map(this::violation))
                 .flatMap(objections -> objections.flatMap(Optional::stream))
                 .findFirst()
-                .map(message -> new Refused(Reason.ALREADY_BILLED, message));
+                .map(message -> new Refused(Reason.ALREADY_BILLED, message))
+                .or(() -> isTrial ? Optional.empty() : new ProjectRules(book).unlessMeantAsNew(profile, series));
     }
 
     private Optional<String> otherColumns(Claims own) {
@@ -141,7 +144,7 @@ final class IndexRules {
 
     /** A trial bills nothing, so it is only warned. */
     private Optional<String> unadopted(String index, Collection<String> series) {
-        Gaps gaps = new Gaps(book.published(), index);
+        Gaps gaps = new Gaps(published, index);
         List<Run> lacking = isTrial ? List.of() : gaps.before(key, profile, series, ahead);
         if (lacking.isEmpty()) {
             return Optional.empty();
@@ -190,7 +193,7 @@ final class IndexRules {
 
     /** A run that has another index is skipped only by a pattern. */
     private String nameInASkip(Run run) {
-        return indexes.needsAPattern(run, profile.use().declared()) ? AdoptAdvice.patternOf(run.key()) : run.key();
+        return indexes.needsAPattern(run, profile.use().declared()) ? run.keyPattern() : run.key();
     }
 
     /** A series may have the day in its name, so a common table counts too. */
@@ -204,7 +207,7 @@ final class IndexRules {
             return Optional.of(demandOfAnIndex(run, "drew from " + seriesOf(run, series), sharedBy(run, series)));
         }
         Look own = Look.of(profile, series);
-        return book.published().standingBeside(profile.replaces()).reversed().stream()
+        return published.standingBeside(profile.replaces()).reversed().stream()
                 .filter(run -> !run.result().drawn().isEmpty())
                 .flatMap(run -> own.tablesSharedWith(Look.of(run))
                         .map(table ->

@@ -151,7 +151,8 @@ public final class Indexes {
             }
             case Amendment.Forgotten forgotten ->
                 heldBy(index, forgotten.run()).ifPresent(held -> put(index, held.run(), Origin.FORGOTTEN, null));
-            case Amendment.Exempted exempted -> exemptions.add(exempted);
+            case Amendment.Exempted _, Amendment.Opened _ -> exemptions.add(amendment);
+            case Amendment.Founded _ -> {}
         }
     }
 
@@ -180,7 +181,7 @@ public final class Indexes {
             case Amendment.Adopted adopted -> Optional.of(adopted.run());
             case Amendment.Skipped skipped -> Optional.of(skipped.run());
             case Amendment.Forgotten forgotten -> Optional.of(forgotten.run());
-            case Amendment.Exempted _ -> Optional.empty();
+            case Amendment.Exempted _, Amendment.Opened _, Amendment.Founded _ -> Optional.empty();
         };
     }
 
@@ -211,6 +212,11 @@ public final class Indexes {
     /** Sorted. */
     public List<String> names() {
         return List.copyOf(entries.keySet());
+    }
+
+    /** Whether a run has had claims in it, or an operator has said that it is new. */
+    public boolean isBegun(String index) {
+        return !columnsOf(index).isEmpty() || exemptions.contains(new Amendment.Opened(runs.project(), index));
     }
 
     /** As its first use fixed them; empty before that. */
@@ -356,7 +362,8 @@ public final class Indexes {
         List<String> own = profile.use().declared();
         return Lists.filter(
                 declaredBy(run.key()),
-                index -> !own.contains(index) && !exemptions.contains(new Amendment.Exempted(own, index)));
+                index -> !own.contains(index)
+                        && !exemptions.contains(new Amendment.Exempted(own, index, runs.project())));
     }
 
     /** The latest of the runs with each list of indexes, the latest first. */
@@ -441,12 +448,12 @@ public final class Indexes {
         List<String> theirs = declaredBy(run.key());
         List<Amendment> wanted = new ArrayList<>();
         Lists.filter(theirs, index -> !own.contains(index))
-                .forEach(index -> wanted.add(new Amendment.Exempted(own, index)));
+                .forEach(index -> wanted.add(new Amendment.Exempted(own, index, runs.project())));
         for (String index : Lists.filter(own, name -> canBeSkipped(name, run.key()))) {
             wanted.add(new Amendment.Skipped(run.key(), index, pipeline));
             // An earlier form of this pipeline gets no exemption, or it could go on without the index.
             if (!own.containsAll(theirs)) {
-                wanted.add(new Amendment.Exempted(theirs, index));
+                wanted.add(new Amendment.Exempted(theirs, index, runs.project()));
             }
         }
         // The order of a run's skips counts, so only the repeat of its last one is left out.

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.Project;
 import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
 import reckon.plan.published.Publication;
@@ -94,6 +95,7 @@ public final class LedgerState {
             case Command.Check check -> note(check.check());
             case Command.Grant grant -> new TokenRules(book).grant(grant.token());
             case Command.Revoke revoke -> new TokenRules(book).revoke(revoke.name());
+            case Command.Declare declare -> new ProjectRules(book).declare(declare);
             case Command.NoOp _ -> new Reply.Done();
         };
         turns.startWhatMayRun();
@@ -142,24 +144,35 @@ public final class LedgerState {
     }
 
     private Reply amend(Command.Amend amend) {
-        amend.batches().stream()
+        List<Amendment> news = amend.batches().stream()
                 .filter(batch -> !book.amendments().contains(batch))
                 .flatMap(batch -> batch.amendments().stream())
+                .toList();
+        for (Amendment each : news) {
+            if (each instanceof Amendment.Founded(Project project)) {
+                book.note(project);
+            }
+        }
+        news.stream()
                 .filter(Amendment.Forgotten.class::isInstance)
-                .map(Amendment::index)
+                .map(each -> List.of(new ProjectRules(book).projectOf(each), each.index()))
                 .distinct()
-                .forEach(this::turnAwayTrialsOf);
+                .forEach(index -> turnAwayTrialsOf(index.getFirst(), index.getLast()));
         turns.requeueIfOutdatedBy(() -> amend.batches().forEach(book::amend));
         unpublished.advanceTo(amend.mark());
         return new Reply.Done();
     }
 
     /** They have started since the leader looked, and the files of the claims are about to go. */
-    private void turnAwayTrialsOf(String index) {
+    private void turnAwayTrialsOf(String project, String index) {
         for (Run run : book.undecided()) {
             if (run.isTrial()
                     && run.state() == Run.State.RUNNING
-                    && book.published().indexes().touchedBy(run.profile()).contains(index)) {
+                    && run.profile().project().equals(project)
+                    && book.published(project)
+                            .indexes()
+                            .touchedBy(run.profile())
+                            .contains(index)) {
                 book.turnAway(
                         run,
                         "Claims in the unique index %s were forgotten while this run ran. Submit it again."

@@ -5,7 +5,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import reckon.plan.Lists;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
 import reckon.plan.cost.Measurements;
@@ -69,17 +72,18 @@ public interface LedgerView {
     /** The queued and running runs, oldest first. */
     List<Run> undecided();
 
-    /** Lower runs do not count, so a queue that is full of them keeps no higher run out. */
-    default Optional<Reply.Refused> unlessRoomFor(Priority priority) {
-        long rivals = undecided().stream()
-                .filter(run -> !priority.isAbove(run.terms().priority()))
-                .count();
-        return rivals < LedgerState.MAX_UNDECIDED_RUNS
+    /** Lower runs do not count, so a queue that is full of them keeps no higher run out. Nor do others keep out a project's first. */
+    default Optional<Reply.Refused> unlessRoomFor(Priority priority, String project) {
+        List<Run> rivals =
+                Lists.filter(undecided(), run -> !priority.isAbove(run.terms().priority()));
+        return rivals.size() < LedgerState.MAX_UNDECIDED_RUNS
+                        || rivals.stream()
+                                .noneMatch(run -> run.profile().project().equals(project))
                 ? Optional.empty()
                 : Optional.of(new Reply.Refused(
                         Reply.Reason.TOO_MANY_RUNS,
                         "the queue is full: %d runs of this priority or a higher one are queued or running"
-                                .formatted(rivals)));
+                                .formatted(rivals.size())));
     }
 
     /** What a queued run waits for. Empty if its turn has come, and it only lacks a plan for what is published now. */
@@ -91,8 +95,44 @@ public interface LedgerView {
     /** The committed run that must be visible or void before this committed one may become either. */
     Optional<Run> commitBefore(String runId);
 
-    /** The committed runs, as {@code published/} shows them once all are visible. */
-    PublishedRuns published();
+    /** The committed runs of one project, as {@code published/} shows them there once all are visible. */
+    PublishedRuns published(String project);
+
+    /** Of the run's project. */
+    default PublishedRuns publishedBeside(Run run) {
+        return published(run.profile().project());
+    }
+
+    /** Of the runs outside all projects. */
+    default PublishedRuns published() {
+        return published(Project.NONE);
+    }
+
+    /** Those outside all projects, and then each project's. */
+    default Stream<PublishedRuns> publishedAnywhere() {
+        return Stream.concat(Stream.of(Project.NONE), projects().stream().map(Project::name))
+                .map(this::published);
+    }
+
+    /** Oldest first within each project. */
+    default List<Run> committedAnywhere() {
+        return publishedAnywhere().flatMap(runs -> runs.all().stream()).toList();
+    }
+
+    /** By name. */
+    List<Project> projects();
+
+    Optional<Project> project(String name);
+
+    /** Whether it is a project's name, or {@link Project#NONE}. */
+    default boolean isPlace(String project) {
+        return project.isEmpty() || project(project).isPresent();
+    }
+
+    /** The project that owns a key or a series, or {@link Project#NONE}. */
+    default String ownerOf(String fullName) {
+        return project(Project.namedBy(fullName)).map(Project::name).orElse(Project.NONE);
+    }
 
     /** All that were made to the unique indexes, oldest first. */
     List<Amendment.Batch> amendments();

@@ -21,8 +21,8 @@ public final class MovedIndexes {
 
     /** The standing runs with a table of the pipeline that were adopted into its index on another table, oldest first. */
     public static List<Indexes.Entry> adoptedElsewhere(LedgerView ledger, RunProfile pipeline, Claims own) {
-        PublishedRuns published = ledger.published();
-        List<String> others = ledger.amendments().stream()
+        PublishedRuns published = ledger.published(pipeline.project());
+        List<String> others = published.amendments().stream()
                 .flatMap(batch -> batch.amendments().stream())
                 .filter(amendment -> amendment.index().equals(own.index()))
                 .map(amendment -> amendment instanceof Amendment.Adopted adopted

@@ -18,12 +18,13 @@ import java.util.stream.Stream;
 import org.apache.commons.codec.digest.MurmurHash3;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
 import reckon.plan.index.Amendment;
 import reckon.plan.published.RunProfile;
 
-/** What {@code published/} shows at one moment. It never changes. */
+/** What {@code published/} shows at one moment, in one project or outside all. It never changes. */
 public final class PublishedRuns {
     /** Sets the hash of the runs that a plan was shown apart from the ids of those that it reads. */
     private static final String SHOWN_PREFIX = "shown ";
@@ -35,6 +36,7 @@ public final class PublishedRuns {
     static final Comparator<Run> IN_TURNS =
             Comparator.<Run>comparingLong(run -> run.profile().use().turn()).thenComparingLong(Run::admittedAtMillis);
 
+    private final String project;
     private final List<Run> all;
     private final LayeredMap<Run> byKey;
     /** They show nothing, but a run that replaces one of them also replaces what that was to. */
@@ -65,10 +67,11 @@ public final class PublishedRuns {
 
     /** @param runs the committed and void ones, oldest first */
     public PublishedRuns(List<Run> runs) {
-        this(runs, List.of());
+        this(Project.NONE, runs, List.of());
     }
 
-    PublishedRuns(List<Run> runs, List<Amendment.Batch> amendments) {
+    PublishedRuns(String project, List<Run> runs, List<Amendment.Batch> amendments) {
+        this.project = project;
         this.amendments = amendments;
         all = Lists.filter(runs, run -> run.state() != Run.State.VOID);
         LayeredMap<Run> found = new LayeredMap<>();
@@ -87,6 +90,7 @@ public final class PublishedRuns {
     }
 
     private PublishedRuns(PublishedRuns earlier, Run run) {
+        project = earlier.project;
         amendments = earlier.amendments;
         voidByKey = earlier.voidByKey;
         replacements = earlier.replacements;
@@ -147,12 +151,25 @@ public final class PublishedRuns {
     public PublishedRuns only(Predicate<Run> wanted) {
         return all.stream().allMatch(wanted)
                 ? this
-                : new PublishedRuns(Lists.join(Lists.filter(all, wanted), voidByKey.values()), amendments);
+                : new PublishedRuns(project, Lists.join(Lists.filter(all, wanted), voidByKey.values()), amendments);
     }
 
     /** As they stood once this one had committed. */
     public PublishedRuns upTo(Run last) {
         return only(run -> IN_TURNS.compare(run, last) <= 0);
+    }
+
+    public String project() {
+        return project;
+    }
+
+    /** @param text what follows {@code published/} in a pipeline of this project */
+    public PublishedPath pathOf(String text) {
+        return new PublishedPath(project, text);
+    }
+
+    List<Amendment.Batch> amendments() {
+        return amendments;
     }
 
     public Indexes indexes() {

@@ -45,7 +45,7 @@ final class Retirements {
     }
 
     private Optional<String> useOf(Run run) {
-        PublishedRuns published = book.published();
+        PublishedRuns published = book.publishedBeside(run);
         Optional<Run> mayBeVoid = published
                 .replacementOf(run.key())
                 .flatMap(book::run)
@@ -56,7 +56,7 @@ final class Retirements {
         }
         return book.runs().reversed().stream()
                 .filter(reader -> reader.state() != Run.State.FAILED)
-                .filter(reader -> !reader.buildsClaims() && !reader.isTrial())
+                .filter(reader -> reader.isBeside(run) && !reader.buildsClaims() && !reader.isTrial())
                 .flatMap(reader -> reader.namedPaths().stream()
                         .filter(path -> published.shows(run, path, null))
                         .map(path -> "The pipeline of run '%s' reads %s".formatted(reader.key(), path)))

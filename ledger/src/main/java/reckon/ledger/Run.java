@@ -8,8 +8,10 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
+import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 import reckon.plan.published.Receipt;
@@ -177,6 +179,21 @@ public record Run(
     /** Whether it is published, and its retirement has not begun. */
     public boolean hasTables() {
         return state == State.PUBLISHED && retention == Retention.KEPT;
+    }
+
+    /** Whether both are in one project, or outside all. No rule concerns two runs that are not. */
+    public boolean isBeside(Run other) {
+        return profile.project().equals(other.profile.project());
+    }
+
+    /** Its key without the prefix of its project. */
+    public String shortKey() {
+        return Project.shortName(profile.project(), key);
+    }
+
+    /** One that the other keys of its pipeline are likely to match. */
+    public String keyPattern() {
+        return Project.fullName(profile.project(), AdoptAdvice.patternOf(shortKey()));
     }
 
     public boolean isTrial() {

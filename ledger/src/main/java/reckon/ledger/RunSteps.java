@@ -164,8 +164,9 @@ final class RunSteps {
             turnAway(run, billed.get().message(), publish.summary());
             return billed.get();
         }
-        RunProfile profile =
-                run.profile().writtenAs(publish.files()).inTurn(book.published().lastTurn() + 1);
+        RunProfile profile = run.profile()
+                .writtenAs(publish.files())
+                .inTurn(book.publishedBeside(run).lastTurn() + 1);
         return commit(
                 run.with(publish.night() == null ? profile : profile.billing(publish.night())),
                 new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""),

@@ -26,8 +26,9 @@ record SeriesMoves(Book book) {
             return new Refused(
                     Reason.INVALID, "Series '%s' stands at %d, and never moves back".formatted(name, standing));
         }
-        Optional<Run> numbering =
-                book.runs().stream().filter(run -> isNumbering(run, name)).findFirst();
+        Optional<Run> numbering = book.runs().stream()
+                .filter(run -> run.profile().project().equals(book.ownerOf(name)) && isNumbering(run, name))
+                .findFirst();
         if (numbering.isPresent()) {
             return new Refused(
                     Reason.SERIES_BUSY,

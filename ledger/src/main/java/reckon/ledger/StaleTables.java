@@ -219,7 +219,7 @@ public final class StaleTables {
 
     /** One parsing costs more than many matches. */
     private synchronized PublishedPath pathOf(Reading reading) {
-        return paths.computeIfAbsent(reading.path(), PublishedPath::new);
+        return paths.computeIfAbsent(reading.path(), runs::pathOf);
     }
 
     private Reader readerOf(Run run, long seen) {

@@ -23,6 +23,9 @@ record TokenRules(Book book) {
                                             rival.get().name(),
                                             rival.get().name().equals(token.name()) ? "name" : "secret"));
         }
+        if (!book.isPlace(token.project())) {
+            return ProjectRules.noSuch(token.project());
+        }
         if (book.tokens().size() >= MOST_TOKENS) {
             return new Refused(Reason.INVALID, "A cluster can make " + MOST_TOKENS + " tokens in its life");
         }
@@ -31,7 +34,8 @@ record TokenRules(Book book) {
     }
 
     private static boolean isRepeat(Token known, Token token) {
-        return known.equals(new Token(token.name(), token.role(), token.sha256(), known.createdAtMillis(), false));
+        return known.equals(
+                new Token(token.name(), token.role(), token.sha256(), known.createdAtMillis(), false, token.project()));
     }
 
     Reply revoke(String name) {

@@ -19,7 +19,7 @@ import reckon.plan.index.IndexUse;
 /**
  * When a queued run may start. Two runs whose series can meet, that share an index, or of which one reads what the other
  * writes, take turns, and a reader sees all that started before it. So the outcome is that of running them one after
- * another, in the order of their last starts.
+ * another, in the order of their last starts. Runs of different projects never meet.
  *
  * <p>The higher run goes first, and of equal ones the earlier. It also sends a lower one that is running back to the queue.
  * The oldest run that is passed counts that, and after {@link Terms#MOST_YIELDS} times ranks as high, so none starves.
@@ -49,7 +49,7 @@ final class Turns {
             if (run.state() == State.QUEUED && line.obstacleOf(run).isEmpty() && isCurrent(run)) {
                 book.unlessReached(run.terms().lastSeen())
                         .or(() -> IndexRules.beforeStart(book, run.key(), run.profile(), run.isTrial()))
-                        .or(() -> StaleReaders.beforeStart(run, book.published()))
+                        .or(() -> StaleReaders.beforeStart(run, book.publishedBeside(run)))
                         .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
                 line = new Line();
             }
@@ -72,7 +72,7 @@ final class Turns {
      */
     Optional<Run> commitBefore(Run run) {
         List<String> replaced =
-                Lists.map(book.published().lineFrom(run.profile().replaces()), Run::id);
+                Lists.map(book.publishedBeside(run).lineFrom(run.profile().replaces()), Run::id);
         return committed()
                 .takeWhile(first -> !first.id().equals(run.id()))
                 .filter(first ->
@@ -82,8 +82,14 @@ final class Turns {
 
     private void start(Run queued) {
         int number = book.execution(queued.id()).orElseThrow().number();
-        book.begin(queued.id(), number, queued.isTrial() ? Collections.emptySortedMap() : book.series());
-        Run run = book.put(StaleReaders.started(queued, book.published()).in(State.RUNNING, queued.result()));
+        book.begin(
+                queued.id(),
+                number,
+                queued.isTrial()
+                        ? Collections.emptySortedMap()
+                        : new ProjectRules(book).seriesIn(queued.profile().project()));
+        Run run = book.put(
+                StaleReaders.started(queued, book.publishedBeside(queued)).in(State.RUNNING, queued.result()));
         if (run.isTrial()) {
             return;
         }
@@ -118,12 +124,12 @@ final class Turns {
     void requeueOvertaken() {
         book.undecided().stream()
                 .filter(run -> run.state() == State.RUNNING && !run.isTrial())
-                .filter(run -> book.published().stale().hasOvertaken(run))
+                .filter(run -> book.publishedBeside(run).stale().hasOvertaken(run))
                 .forEach(this::sendBack);
     }
 
     private Optional<String> claimsReadBy(Run run) {
-        return book.published().indexes().versionFor(run.profile());
+        return book.publishedBeside(run).indexes().versionFor(run.profile());
     }
 
     private void sendBack(Run running) {
@@ -150,15 +156,19 @@ final class Turns {
 
     /** Why a run cannot start while another, which goes first, is not visible yet. */
     private Optional<String> conflict(Run first, Run run) {
+        if (!first.isBeside(run)) {
+            return Optional.empty();
+        }
+        PublishedRuns published = book.publishedBeside(run);
         if (!run.isTrial() && maySeriesMeet(first, run)) {
             return Optional.of("which is numbering");
         }
         List<PublishedPath> paths = run.profile().paths();
-        if (!paths.isEmpty() && book.published().wouldChange(first, paths)) {
+        if (!paths.isEmpty() && published.wouldChange(first, paths)) {
             return Optional.of("whose tables it reads");
         }
         // Until it is visible it can be made void, which would give its predecessor's keys back.
-        Indexes indexes = book.published().indexes();
+        Indexes indexes = published.indexes();
         if (!Collections.disjoint(indexes.touchedBy(run.profile()), indexes.touchedBy(first.profile()))) {
             return Optional.of("with which it shares an index");
         }
@@ -168,21 +178,21 @@ final class Turns {
         // Once a reader has started, its files are pinned and no writer needs to wait for it.
         return Optional.of("which reads its tables and goes first")
                 .filter(_ -> first.state() == State.QUEUED
-                        && book.published().wouldChange(run, first.profile().paths()));
+                        && published.wouldChange(run, first.profile().paths()));
     }
 
     private boolean mayBringWhatItLacks(Run earlier, Run unplanned) {
+        PublishedRuns published = book.publishedBeside(unplanned);
         return earlier.isUnplanned()
-                || book.published().wouldChange(earlier, unplanned.namedPaths())
+                || published.wouldChange(earlier, unplanned.namedPaths())
                 || earlier.profile().use().declared().stream()
-                        .anyMatch(index ->
-                                book.published().indexes().columnsOf(index).isEmpty());
+                        .anyMatch(index -> published.indexes().columnsOf(index).isEmpty());
     }
 
     /** That one would stand again if its replacement were made void, and might then need claims in the run's indexes. */
     private boolean hidesARunLike(Run replacement, Run run) {
         return !run.profile().use().declared().isEmpty()
-                && book.published().lineFrom(replacement.profile().replaces()).stream()
+                && book.publishedBeside(run).lineFrom(replacement.profile().replaces()).stream()
                         .limit(1)
                         .anyMatch(hidden -> Look.of(hidden).isLike(Look.of(run)));
     }
@@ -197,7 +207,7 @@ final class Turns {
     }
 
     private boolean isCurrent(Run run) {
-        return book.published()
+        return book.publishedBeside(run)
                 .isCurrent(run.profile(), book.execution(run.id()).orElseThrow().seen());
     }
 
@@ -207,7 +217,7 @@ final class Turns {
         private final Map<String, Priority> ranks = new HashMap<>();
         private final List<Run> started;
         private final List<Run> admitted = book.undecided();
-        private final PublishedRuns published = book.published();
+        private final List<PublishedRuns> published = Lists.map(admitted, book::publishedBeside);
 
         Line() {
             for (Run run : admitted) {
@@ -223,7 +233,7 @@ final class Turns {
 
         /** Its order rests on nothing else. */
         boolean isOutdated() {
-            return !published.equals(book.published()) || !admitted.equals(book.undecided());
+            return !admitted.equals(book.undecided()) || !published.equals(Lists.map(admitted, book::publishedBeside));
         }
 
         /** A rank that was won by waiting takes no run past an earlier one that its priority lets go first. */
@@ -247,6 +257,7 @@ final class Turns {
             List<Run> needed = new ArrayList<>();
             for (Run earlier : runs.reversed()) {
                 if (!earlier.isTrial()
+                        && earlier.isBeside(unplanned)
                         && rankOf(unplanned).isAbove(rankOf(earlier))
                         && (mayBringWhatItLacks(earlier, unplanned)
                                 || needed.stream()

@@ -1,5 +1,6 @@
 package reckon.api;
 
+import reckon.plan.Priority;
 import reckon.plan.TokenRole;
 
 /** Who has sent a request, by the name of its token. */
@@ -12,6 +13,13 @@ public record Caller(String name, TokenRole role) {
         if (!role.includes(needed)) {
             throw new ForbiddenException("%s needs the role %s, and the token '%s' has the role %s"
                     .formatted(what, needed.text(), name, role.text()));
+        }
+    }
+
+    /** A higher run cancels the tasks of lower ones, and no analyst's may do that to a night. */
+    public void requireRightTo(Priority priority) {
+        if (priority.isAbove(Priority.NORMAL)) {
+            require(TokenRole.SUBMITTER, "The priority " + priority.text());
         }
     }
 }

@@ -1,5 +1,6 @@
 package reckon.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Mounts;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory;
 
@@ -28,6 +30,7 @@ import reckon.plan.index.IndexHistory;
  * @param mounts by the first name of a path, where it is read instead of under {@code input}
  * @param dropKeys whether a replacement may release keys that later runs saw as claimed
  * @param allowStale whether it may read tables that were computed from a run which has since been replaced
+ * @param project whose runs, series and indexes it meets
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -54,7 +57,8 @@ public record PipelineRequest(
         String priority,
         SortedMap<String, String> mounts,
         Boolean dropKeys,
-        Boolean allowStale) {
+        Boolean allowStale,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -69,6 +73,7 @@ public record PipelineRequest(
         dropKeys = Objects.requireNonNullElse(dropKeys, false);
         allowStale = Objects.requireNonNullElse(allowStale, false);
         dryRun = Objects.requireNonNullElse(dryRun, false);
+        project = Objects.requireNonNullElse(project, Project.NONE);
         priority =
                 Priority.parse(Objects.requireNonNullElse(priority, "normal")).text();
         file = Objects.requireNonNullElse(file, "pipeline");

@@ -32,6 +32,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
+import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport;
@@ -102,17 +103,17 @@ record CoordinatorApi(
                                         .planner()
                                         .requests()
                                         .explain(request.bodyAs(PipelineRequest.class))))
-                        .openTo(TokenRole.SUBMITTER),
+                        .openTo(TokenRole.ANALYST),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request)))
                         .announcedBy(this::announce)
-                        .openTo(TokenRole.SUBMITTER),
+                        .openTo(TokenRole.ANALYST),
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/analysis", request -> analysis(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
                 Route.slowGet("/v1/runs/*/output", request -> output(request.argument())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
-                        .openTo(TokenRole.SUBMITTER),
+                        .openTo(TokenRole.ANALYST),
                 Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
                 answers.once(Route.post(
@@ -151,7 +152,9 @@ record CoordinatorApi(
         String ticket = request.query().get("ticket");
         PipelineRequest pipeline = request.bodyAs(PipelineRequest.class);
         Caller caller = request.caller();
+        caller.requireRightTo(Priority.parse(pipeline.priority()));
         if (!pipeline.dryRun()) {
+            caller.require(TokenRole.SUBMITTER, "A run that is no trial (--dry-run)");
             pipeline.overrides().forEach(field -> caller.require(TokenRole.OPERATOR, "A run with `" + field + "`"));
         }
         try {
@@ -184,7 +187,9 @@ record CoordinatorApi(
     /** Its client is about to be told to ask again, so from now on a cancellation at any leader must end it. */
     private void announce(Request request) {
         String id = submissionIdOf(request);
-        if (request.query().containsKey("ticket") && !majority.read(view -> view.knowsSubmission(id))) {
+        if (request.caller().role().includes(TokenRole.SUBMITTER)
+                && request.query().containsKey("ticket")
+                && !majority.read(view -> view.knowsSubmission(id))) {
             keyOfRealRun(request)
                     .ifPresent(key ->
                             announce(new Announcement(id, key, request.caller().name(), System.currentTimeMillis())));
@@ -284,6 +289,10 @@ record CoordinatorApi(
         List<Ticket> waiting = leader.admission().underWay().stream()
                 .filter(ticket -> ticket.submission.key().equals(key))
                 .toList();
+        if (waiting.stream().noneMatch(ticket -> ticket.submission.request().dryRun())
+                && majority.read(view -> view.run(key)).filter(Run::isTrial).isEmpty()) {
+            caller.require(TokenRole.SUBMITTER, "To cancel a run that is no trial");
+        }
         List<Announcement> announced = majority.read(view -> view.announced(key));
         waiting.stream()
                 .filter(ticket -> !ticket.submission.request().dryRun()

@@ -136,7 +136,8 @@ record RunViews(
                 run.rounds(),
                 run.logEntries(),
                 run.profile().replaces(),
-                majority.read(view -> view.published().replacementOf(run.key())).orElse(null),
+                majority.read(view -> view.publishedBeside(run).replacementOf(run.key()))
+                        .orElse(null),
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
                 run.terms().priority().text(),
@@ -146,9 +147,9 @@ record RunViews(
                         .map(ended ->
                                 Instant.ofEpochMilli(ended.expiresAtMillis()).toString())
                         .orElse(null),
-                majority.read(view -> view.published().indexes().skippedBy(run)),
-                majority.read(view -> view.published().stale().of(run)),
-                majority.read(view -> view.published().stale().madeStaleBy(run)),
+                majority.read(view -> view.publishedBeside(run).indexes().skippedBy(run)),
+                majority.read(view -> view.publishedBeside(run).stale().of(run)),
+                majority.read(view -> view.publishedBeside(run).stale().madeStaleBy(run)),
                 Lists.join(
                         noticeOf(run.isTrial()),
                         planner.warningsOf(run.key()),
@@ -168,7 +169,7 @@ record RunViews(
                         && !use.waivers().again()
                         && !run.result().drawn().isEmpty()
                         && !majority.read(
-                                view -> isAdopted(run, view.published().indexes()))
+                                view -> isAdopted(run, view.publishedBeside(run).indexes()))
                 ? List.of(
                         "This pipeline draws numbers and declares no unique index, so its next run will be refused. Say what it bills once with CREATE UNIQUE INDEX name ON your_table (your_id).")
                 : List.of();

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /**
  * What follows {@code published/} in a pipeline: {@code key/table/file}, matched against real keys and table names.
- * Either may hold a slash, so a longer path has several readings. The ledger's decisions rest on what it matches.
+ * Either may hold a slash, so a longer path has several readings. The ledger's decisions rest on what it matches. In a {@link Project} it leaves out the prefix of the keys, which its methods take and give in full.
  */
 public final class PublishedPath {
     private static final int PARTS = 3;
@@ -16,8 +16,8 @@ public final class PublishedPath {
 
     /** @param start what every name that it matches starts with */
     private record Part(String text, String start, Pattern pattern) {
-        static Part of(List<String> names) {
-            String text = String.join("/", names);
+        static Part of(String prefix, List<String> names) {
+            String text = prefix + String.join("/", names);
             return new Part(text, text.split("[*?\\[]", -1)[0], Wildcards.compile(text));
         }
 
@@ -39,15 +39,21 @@ public final class PublishedPath {
     private final Part file;
 
     public PublishedPath(String text) {
-        this.text = "published/" + text;
+        this(Project.NONE, text);
+    }
+
+    public PublishedPath(String project, String text) {
+        this.text = text;
         List<String> names = inFull(text);
         if (names.size() < PARTS || names.size() > MAX_PARTS) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, this + " does not have the form published/<key>/<table>/*.parquet");
         }
-        file = Part.of(List.of(names.removeLast()));
+        file = Part.of("", List.of(names.removeLast()));
         for (int cut = 1; cut < names.size(); cut++) {
-            readings.add(new Reading(Part.of(names.subList(0, cut)), Part.of(names.subList(cut, names.size()))));
+            readings.add(new Reading(
+                    Part.of(Project.prefixOf(project), names.subList(0, cut)),
+                    Part.of("", names.subList(cut, names.size()))));
         }
     }
 
@@ -64,6 +70,11 @@ public final class PublishedPath {
             names.addAll(any, Collections.nCopies(Math.max(last ? 1 : 0, PARTS - names.size()), "*"));
         }
         return names;
+    }
+
+    /** What follows {@code published/}. */
+    public String text() {
+        return text;
     }
 
     public boolean matchesKey(String key) {
@@ -115,6 +126,6 @@ public final class PublishedPath {
 
     @Override
     public String toString() {
-        return text;
+        return "published/" + text;
     }
 }

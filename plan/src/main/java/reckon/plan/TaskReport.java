@@ -71,6 +71,11 @@ public record TaskReport(
 
     /** The ordinals that one call of next_number met for one series. */
     public record Drawn(int numbering, String series, long count, long lowest, long highest, long digest) {
+        /** Workers know a project's series by their short names. */
+        public Drawn in(String project) {
+            return new Drawn(numbering, Project.fullName(project, series), count, lowest, highest, digest);
+        }
+
         /** The digest of a set of ordinals is the sum of theirs. */
         public static long digestOf(long ordinal) {
             long mixed = (ordinal ^ (ordinal >>> 30)) * 0xbf58476d1ce4e5b9L;

@@ -6,6 +6,7 @@ import java.util.Locale;
 /** What the holder of a token may do. Each role includes those before it. The names are a stored format. */
 public enum TokenRole {
     READER,
+    ANALYST,
     SUBMITTER,
     OPERATOR;
 
@@ -14,7 +15,8 @@ public enum TokenRole {
                 .filter(role -> role.text().equals(text))
                 .findFirst()
                 .orElseThrow(() -> new ReckonException(
-                        ReckonException.Kind.USAGE, "A role is reader, submitter or operator, and not '" + text + "'"));
+                        ReckonException.Kind.USAGE,
+                        "A role is reader, analyst, submitter or operator, and not '" + text + "'"));
     }
 
     public boolean includes(TokenRole other) {

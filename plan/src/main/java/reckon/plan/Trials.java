@@ -20,6 +20,11 @@ public final class Trials {
 
     private Trials() {}
 
+    /** The prefix of its key, such as {@link #KEY_PREFIX}. */
+    public static String kindOf(String shortKey) {
+        return shortKey.substring(0, shortKey.indexOf('-') + 1);
+    }
+
     public static String idOf(String plainRunId) {
         return plainRunId + "_" + LABEL;
     }

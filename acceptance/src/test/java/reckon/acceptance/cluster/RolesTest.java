@@ -57,8 +57,10 @@ class RolesTest {
                     "GET /iceberg/v1/namespaces/X",
                     "GET /iceberg/v1/namespaces/X/tables",
                     "GET /iceberg/v1/namespaces/X/tables/X"),
+            TokenRole.ANALYST,
+            List.of("POST /v1/runs", "POST /v1/explain", "POST /v1/runs/X/differences"),
             TokenRole.SUBMITTER,
-            List.of("POST /v1/runs", "POST /v1/explain", "POST /v1/runs/X/cancel", "POST /v1/runs/X/differences"),
+            List.of("POST /v1/runs/X/cancel"),
             TokenRole.OPERATOR,
             List.of(
                     "POST /v1/runs/X/retire",
@@ -184,14 +186,62 @@ class RolesTest {
         tokens.forEach((role, token) -> {
             for (String route : List.of("/v1/runs", "/v1/explain")) {
                 for (Map<String, Object> fields : List.of(byMount, byInput)) {
-                    HttpResponse<String> refusal = new Http(follower(), token).post(route, run("closed", fields));
+                    Map<String, Object> request = run("closed", fields);
+                    request.put("dry_run", role == TokenRole.ANALYST);
+                    HttpResponse<String> refusal = new Http(follower(), token).post(route, request);
                     assertThat(refusal.statusCode()).isEqualTo(role == TokenRole.READER ? 403 : 400);
                     assertThat(refusal.body())
-                            .contains(role == TokenRole.READER ? "submitter" : "no run may read")
+                            .contains(role == TokenRole.READER ? "analyst" : "no run may read")
                             .doesNotContain(clusterToken);
                 }
             }
         });
+    }
+
+    @Test
+    void anAnalystTriesAndComparesButLeavesNoMarkOnAKey() {
+        Http analyst = new Http(follower(), tokens.get(TokenRole.ANALYST));
+        Http submitter = new Http(follower(), tokens.get(TokenRole.SUBMITTER));
+        HttpResponse<String> refusal = analyst.post("/v1/runs?wait=0&ticket=1", run("tonight", Map.of()));
+        while (refusal.statusCode() == 202) {
+            refusal = analyst.post("/v1/runs?wait=1&ticket=1", run("tonight", Map.of()));
+        }
+        assertThat(refusal.statusCode()).isEqualTo(403);
+        assertThat(refusal.body()).contains("--dry-run", "submitter");
+        assertThat(analyst.post("/v1/runs/tonight/cancel", Map.of()).statusCode())
+                .isEqualTo(403);
+        assertThat(analyst.get("/v1/runs/tonight").statusCode()).isEqualTo(404);
+        publish(submitter, "tonight", Map.of());
+
+        Map<String, Object> whatIf =
+                Map.of("dry_run", true, "replaces", "tonight", "sql", "CREATE TABLE t AS SELECT 2 AS i");
+        String trial = "/v1/runs/"
+                + ok(analyst.post("/v1/runs", run("what-if", whatIf)))
+                        .path("key")
+                        .asString();
+        assertThat(ok(analyst.get(trial + "?wait=600")).path("state").asString())
+                .isEqualTo("tried");
+        assertThat(ok(analyst.post(trial + "/differences", Map.of()))
+                        .path("equal")
+                        .asBoolean())
+                .isFalse();
+        assertThat(analyst.post(trial + "/differences", Map.of("priority", "high"))
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(analyst.post("/v1/runs", run("x", Map.of("dry_run", true, "priority", "high")))
+                        .statusCode())
+                .isEqualTo(403);
+
+        String endless = "/v1/runs/"
+                + ok(analyst.post("/v1/runs", run("x", Map.of("dry_run", true, "sql", ENDLESS))))
+                        .path("key")
+                        .asString();
+        assertThat(new Http(follower(), create("colleague", TokenRole.ANALYST))
+                        .post(endless + "/cancel", Map.of())
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(ok(analyst.post(endless + "/cancel", Map.of())).path("state").asString())
+                .isEqualTo("failed");
     }
 
     @Test

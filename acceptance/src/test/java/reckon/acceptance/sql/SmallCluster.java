@@ -92,6 +92,7 @@ final class SmallCluster implements AutoCloseable {
                         null,
                         null,
                         null,
+                        null,
                         null),
                 _ -> {});
     }

@@ -43,6 +43,7 @@ record Awaited(Majority majority, PublishedRuns seen, PublishedView view) {
                 : now.runs().stream()
                         .filter(run -> run.state().isUndecided() || run.state().isCommitted())
                         .filter(run -> !ids.contains(run.id()) && !run.isTrial())
+                        .filter(run -> run.profile().project().equals(seen.project()))
                         .toList());
     }
 

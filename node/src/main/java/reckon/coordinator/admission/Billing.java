@@ -6,6 +6,7 @@ import reckon.api.PipelineRequest;
 import reckon.coordinator.planning.Planning;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
+import reckon.plan.Project;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.StagePlan;
 import reckon.plan.index.Claims;
@@ -46,22 +47,28 @@ public record Billing(PipelineRequest request, Pipeline pipeline, Revisable.Plan
                 .toList();
         NamedSeries series = NamedSeries.of(stages());
         return new RunProfile(
-                true,
-                Lists.filter(Lists.map(stages().tables(), StagePlan.Table::name), name -> !Claims.isTable(name)),
-                Planning.publishedPaths(stages().sources()),
-                request.replaces(),
-                new Night(
-                        request.timeZone(),
-                        Night.hashOf(List.of(request.sql(), request.variables(), files)),
-                        formerDigest,
-                        read.hashes(),
-                        read.periods(),
-                        ""),
-                new IndexUse(
-                        Lists.map(pipeline.indexes(), Claims::of),
-                        pipeline.claimed(),
-                        series.constants(),
-                        series.prefixes(),
-                        request.waivers()));
+                        true,
+                        Lists.filter(
+                                Lists.map(stages().tables(), StagePlan.Table::name), name -> !Claims.isTable(name)),
+                        Planning.publishedPaths(stages().sources()),
+                        request.replaces(),
+                        new Night(
+                                request.timeZone(),
+                                Night.hashOf(List.of(request.sql(), request.variables(), files)),
+                                formerDigest,
+                                read.hashes(),
+                                read.periods(),
+                                ""),
+                        new IndexUse(
+                                Lists.map(pipeline.indexes(), Claims::of),
+                                pipeline.claimed(),
+                                fullNames(series.constants()),
+                                fullNames(series.prefixes()),
+                                request.waivers()))
+                .in(request.project());
+    }
+
+    private List<String> fullNames(List<String> series) {
+        return Lists.map(series, name -> Project.fullName(request.project(), name));
     }
 }

@@ -63,7 +63,7 @@ public record CommittedPlans(Majority majority, Warehouse warehouse, RequestPlan
 
     /** A writer does not wait for a reader that has started, so it may have become visible since. */
     private PublishedRuns asSeenBy(Run reader, List<String> seen) {
-        PublishedRuns visible = majority.read(LedgerView::published)
+        PublishedRuns visible = majority.read(view -> view.publishedBeside(reader))
                 .only(run -> run.state() == Run.State.PUBLISHED || seen.contains(run.id()));
         Set<String> later = majority.read(LedgerView::runs).stream()
                 .dropWhile(run -> !run.id().equals(reader.id()))

@@ -22,7 +22,8 @@ record NewRun(
         Submission submission = ticket.submission;
         Priority priority = submission.terms().priority();
         // Clients repeat a submission until there is room, and each would be planned in vain.
-        majority.read(view -> view.unlessRoomFor(priority)).ifPresent(Intake::admitted);
+        majority.read(view -> view.unlessRoomFor(priority, submission.request().project()))
+                .ifPresent(Intake::admitted);
         scheduler.expect(priority);
         announceBehindFailedRun(ticket);
         intake.enter(ticket);

@@ -14,7 +14,6 @@ import reckon.coordinator.records.InputVersions;
 import reckon.iceberg.catalog.Definitions;
 import reckon.input.delivery.PinnedCopies;
 import reckon.ledger.Execution;
-import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Replacements;
 import reckon.ledger.Reply.Reason;
@@ -37,7 +36,8 @@ record Repeats(Majority majority, Warehouse warehouse, InputVersions versions, B
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
     RunProfile profileOf(Submission submission) {
-        PublishedRuns published = majority.read(LedgerView::published);
+        PublishedRuns published =
+                majority.read(view -> view.published(submission.request().project()));
         RunProfile profile = billing.profile(published
                 .find(submission.key())
                 .filter(run -> run.profile().night() == null)
@@ -56,9 +56,14 @@ record Repeats(Majority majority, Warehouse warehouse, InputVersions versions, B
                 .filter(published::stands)
                 .map(run -> run.profile().reads())
                 .distinct()
-                .map(globs -> Lists.map(globs, PublishedPath::new));
+                .map(globs -> Lists.map(globs, published::pathOf));
         return Stream.concat(
-                        pipelines, new Definitions(warehouse).paths().stream().map(List::of))
+                        pipelines,
+                        new Definitions(warehouse)
+                                .paths().stream()
+                                        .filter(path -> majority.read(view -> view.ownerOf(path.text()))
+                                                .equals(published.project()))
+                                        .map(List::of))
                 .toList();
     }
 

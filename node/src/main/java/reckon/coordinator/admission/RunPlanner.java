@@ -101,7 +101,7 @@ public final class RunPlanner {
         Submission submission = ticket.submission;
         while (true) {
             List<Amendment.Batch> amendments = majority.read(LedgerView::amendments);
-            PublishedRuns published = requests.visibleRuns();
+            PublishedRuns published = requests.visibleRuns(submission.request().project());
             PublishedView view = viewOf(submission, published);
             try {
                 return Optional.of(planOnce(ticket, pinned, published, view));
@@ -109,7 +109,7 @@ public final class RunPlanner {
                 if (mayWait && new Awaited(majority, published, view).explains(e, submission)) {
                     return Optional.empty();
                 }
-                if (retired(requests.visibleRuns()) == retired(published)
+                if (retired(requests.visibleRuns(submission.request().project())) == retired(published)
                         && amendments.equals(majority.read(LedgerView::amendments))) {
                     throw e;
                 }

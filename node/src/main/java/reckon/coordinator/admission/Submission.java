@@ -7,7 +7,6 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
@@ -22,6 +21,7 @@ import reckon.net.Sha256;
 import reckon.plan.Comparisons;
 import reckon.plan.Json;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.Trials;
@@ -46,13 +46,13 @@ public record Submission(String key, PipelineRequest request, Instant time, long
         return new Submission(key, request, now, millisOf(request.deadline()));
     }
 
-    /** No client's ticket has this form. */
-    public static String ticketOfComparison(String key) {
-        return key + " " + UUID.randomUUID();
+    /** For a trial whose key the leader has chosen. No client's ticket has this form. */
+    public static String ticketFor(String key, String unique) {
+        return key + " " + unique;
     }
 
     boolean isComparison() {
-        return request.dryRun() && key.startsWith(Comparisons.KEY_PREFIX);
+        return request.dryRun() && key.startsWith(Project.fullName(request.project(), Comparisons.KEY_PREFIX));
     }
 
     /** A trial has a key of its own, which is the same for the repeats of its submission. */
@@ -60,9 +60,11 @@ public record Submission(String key, PipelineRequest request, Instant time, long
         String key = request.key();
         if (request.dryRun()) {
             Optional.ofNullable(key).ifPresent(Warehouse::checkKey);
-            return ticket.startsWith(Comparisons.KEY_PREFIX)
+            return ticket.contains(" ")
                     ? ticket.substring(0, ticket.indexOf(' '))
-                    : Trials.KEY_PREFIX + Sha256.of(ticket).substring(0, TRIAL_KEY_DIGITS);
+                    : Project.fullName(
+                            request.project(),
+                            Trials.KEY_PREFIX + Sha256.of(ticket).substring(0, TRIAL_KEY_DIGITS));
         }
         if (key == null) {
             throw new ReckonException(USAGE, "the request needs a `key`");
@@ -115,7 +117,7 @@ public record Submission(String key, PipelineRequest request, Instant time, long
                 time.toEpochMilli(),
                 deadlineMillis,
                 new Unplanned(request, listing).encode(),
-                new RunProfile(false, List.of(), reads, request.replaces()),
+                new RunProfile(false, List.of(), reads, request.replaces()).in(request.project()),
                 SEEN);
     }
 

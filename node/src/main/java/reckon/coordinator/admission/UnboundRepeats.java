@@ -4,7 +4,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.member.Majority;
-import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
@@ -18,7 +17,8 @@ record UnboundRepeats(Majority majority, SameRequest same) {
     /** Empty for any other submission, and while input files are missing, which may come back. It blocks. */
     Optional<Run> repeatedBy(Submission submission, Throwable failure) {
         boolean lacksFiles = Holds.causesOf(failure).anyMatch(NoSuchFileException.class::isInstance);
-        PublishedRuns published = majority.readFresh(LedgerView::published);
+        PublishedRuns published =
+                majority.readFresh(view -> view.published(submission.request().project()));
         Run run = majority.read(view -> view.run(submission.key()))
                 .filter(Run::hasTables)
                 .filter(found ->

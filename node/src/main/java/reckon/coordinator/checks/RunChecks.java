@@ -173,7 +173,7 @@ public final class RunChecks {
     }
 
     private List<Claims> claimsOf(Run run) {
-        return majority.read(view -> view.published().indexes().heldBy(run));
+        return majority.read(view -> view.publishedBeside(run).indexes().heldBy(run));
     }
 
     private Optional<RunCheck> lastCheckOf(Run run) {
@@ -189,7 +189,7 @@ public final class RunChecks {
     public static Stream<String> lostClaimsOf(Run run, LedgerView view) {
         return view.checkOf(run.id()).map(RunCheck::lostClaims).stream()
                 .filter(cause -> !cause.isEmpty()
-                        && view.published().indexes().heldBy(run).stream()
+                        && view.publishedBeside(run).indexes().heldBy(run).stream()
                                 .anyMatch(claims -> claims.folder() != null && cause.contains(claims.folder())));
     }
 }

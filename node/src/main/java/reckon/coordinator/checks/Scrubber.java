@@ -95,7 +95,7 @@ public final class Scrubber {
             return Optional.empty();
         }
         List<Run> runs = majority.read(view -> Lists.filter(
-                view.published().all(),
+                view.committedAnywhere(),
                 run -> RunChecks.knownDamageOf(run, view).isPresent()));
         damaged.keySet().retainAll(Lists.map(runs, Run::id));
         for (Run run : runs) {
@@ -126,7 +126,7 @@ public final class Scrubber {
     /** A new run comes first, unless the cluster stays busy, when new ones might never end. */
     private Optional<Run> mostDue(LedgerView view) {
         long now = System.currentTimeMillis();
-        return view.published().all().reversed().stream()
+        return view.committedAnywhere().reversed().stream()
                 .filter(run -> run.state() == Run.State.PUBLISHED && dueMillisOf(run, view) <= now)
                 .min(Comparator.comparingLong(run -> dueMillisOf(run, view)));
     }

@@ -64,6 +64,7 @@ public final class Decisions {
                         active.plan().revisable().revisions().size(),
                         reports.stream()
                                 .flatMap(report -> report.drawn().stream())
+                                .map(drawn -> drawn.in(active.run().profile().project()))
                                 .toList(),
                         Json.TEXT.writeValueAsString(active.figures(work)),
                         errand(active, () -> filesOf(active, reports)),

@@ -68,7 +68,7 @@ public final class Housekeeping implements AutoCloseable {
         if (isLong && !hasWorked) {
             // A new leader takes its predecessor to have just done these, or each failover would read the whole
             // history.
-            long runs = majority.read(view -> view.published().all().size());
+            long runs = majority.read(view -> view.committedAnywhere().size());
             nextAuditNanos = System.nanoTime() + IDLE_FACTOR * runs * AUDIT_OF_A_RUN.toNanos();
             nextCollectionNanos = nextAuditNanos;
             nextLookNanos = nextAuditNanos;
@@ -76,9 +76,7 @@ public final class Housekeeping implements AutoCloseable {
         hasWorked = true;
         nextAuditNanos = ifDue(nextAuditNanos, this::audit);
         if (isLong) {
-            publisher
-                    .missingRuns()
-                    .lookAgain(majority.read(view -> view.published().all()), warehouse);
+            publisher.missingRuns().lookAgain(majority.read(LedgerView::committedAnywhere), warehouse);
             warehouse.collectAfter(majority.read(Housekeeping::latestRuns), this::fateOf);
             nextCollectionNanos = ifDue(nextCollectionNanos, this::collect);
         } else {

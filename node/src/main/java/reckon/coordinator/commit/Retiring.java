@@ -24,12 +24,12 @@ import reckon.warehouse.Warehouse;
 public record Retiring(Majority majority, Warehouse warehouse, Publisher publisher) implements Chores.Chore {
     @Override
     public List<Run> due(LedgerView view) {
-        return view
-                .published()
-                .matching(
-                        Retiring.class,
-                        (_, run) -> run.retention() == Retention.RETIRING && run.state() == Run.State.PUBLISHED)
-                .stream()
+        return view.publishedAnywhere()
+                .flatMap(runs -> runs
+                        .matching(
+                                Retiring.class,
+                                (_, run) -> run.retention() == Retention.RETIRING && run.state() == Run.State.PUBLISHED)
+                        .stream())
                 .filter(run -> readersOf(run, view).stream().allMatch(reader -> waitsForRoom(reader, view)))
                 .toList();
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.ApiJson;
@@ -32,6 +33,7 @@ import reckon.net.Sha256;
 import reckon.plan.Comparisons;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.TokenRole;
 import reckon.plan.Trials;
@@ -61,7 +63,7 @@ public record DifferencesApi(
 
     public List<Route> routes() {
         return List.of(
-                Route.post("/v1/runs/*/differences", this::compare).openTo(TokenRole.SUBMITTER),
+                Route.post("/v1/runs/*/differences", this::compare).openTo(TokenRole.ANALYST),
                 Route.slowGet(
                         "/v1/runs/*/differences",
                         request -> find(request.argument()).map(this::list)));
@@ -75,8 +77,9 @@ public record DifferencesApi(
     private Listing list(Run run) {
         try (Database database = new Database(List.of(Scratch.FOLDER))) {
             return new Listing(majority.read(LedgerView::trials).reversed().stream()
-                    .filter(trial ->
-                            trial.state() == Run.State.TRIED && trial.key().startsWith(Comparisons.KEY_PREFIX))
+                    .filter(trial -> trial.state() == Run.State.TRIED
+                            && trial.isBeside(run)
+                            && trial.shortKey().startsWith(Comparisons.KEY_PREFIX))
                     .filter(trial -> trial.key().contains(markOf(run.id())) && !hasLostItsFiles(trial))
                     .map(trial -> Summary.read(trial, runs(), warehouseAddress, database))
                     .filter(found -> List.of(found.before(), found.after()).contains(run.key()))
@@ -92,26 +95,30 @@ public record DifferencesApi(
         Differences.Wish wish = request.body().isBlank()
                 ? new Differences.Wish(null, List.of(), null)
                 : request.bodyAs(Differences.Wish.class);
+        Priority priority = Priority.parse(Objects.requireNonNullElse(wish.priority(), "normal"));
+        request.caller().requireRightTo(priority);
         return find(request.argument()).map(after -> {
             ComparedRuns.requireTables(after);
+            String project = after.profile().project();
             String other = Optional.ofNullable(wish.before())
                     .or(() -> Optional.ofNullable(after.profile().replaces()))
                     .orElseThrow(() ->
                             mistake("'" + after.key() + "' replaces no run, so name the one to compare it with."));
-            Run before = find(other).orElseThrow(() -> mistake("There is no run with key '" + other + "'."));
+            Run before = find(other)
+                    .filter(after::isBeside)
+                    .orElseThrow(() -> mistake("There is no run with key '" + other + "'"
+                            + (project.isEmpty() ? "" : " " + Project.describe(project)) + "."));
             String sql = pipelineFor(before, after, wish.ignore());
-            String key =
-                    Comparisons.KEY_PREFIX + String.join("-", markOf(before.id()), markOf(after.id()), markOf(sql));
+            String key = Project.fullName(project, Comparisons.KEY_PREFIX)
+                    + String.join("-", markOf(before.id()), markOf(after.id()), markOf(sql));
             ObjectNode fields = ApiJson.MAPPER
                     .createObjectNode()
                     .put("file", "the differences of " + after.key() + " from " + before.key())
                     .put("sql", sql)
                     .put("input", "/")
                     .put("dry_run", true)
-                    .put(
-                            "priority",
-                            Priority.parse(Objects.requireNonNullElse(wish.priority(), "normal"))
-                                    .text());
+                    .put("project", project)
+                    .put("priority", priority.text());
             Run comparison = tried(key, ApiJson.MAPPER.convertValue(fields, PipelineRequest.class), request.caller());
             try (Database database = new Database(List.of(Scratch.FOLDER))) {
                 return Summary.read(comparison, runs(), warehouseAddress, database);
@@ -196,7 +203,12 @@ public record DifferencesApi(
                 .ifPresent(trial -> majority.apply(new Command.Expire(trial.id())));
         Run admitted = majority.read(view -> view.unfailedRun(key))
                 .filter(Run::isTrial)
-                .orElseGet(() -> admission.get().admit(pipeline, Submission.ticketOfComparison(key), caller.name()));
+                .orElseGet(() -> admission
+                        .get()
+                        .admit(
+                                pipeline,
+                                Submission.ticketFor(key, UUID.randomUUID().toString()),
+                                caller.name()));
         Supplier<Run> latest =
                 () -> majority.read(view -> view.runEver(admitted.id())).orElseThrow(majority::notLeader);
         while (latest.get().state().isUndecided()) {

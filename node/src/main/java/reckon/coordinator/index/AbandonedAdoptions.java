@@ -17,10 +17,11 @@ import reckon.plan.index.Amendment;
 public record AbandonedAdoptions(Majority majority, Set<String> awaited) implements Chores.Chore {
     @Override
     public List<Run> due(LedgerView view) {
-        return view
-                .published()
-                .matching(AbandonedAdoptions.class, (_, run) -> run.buildsClaims() && run.hasTables())
-                .stream()
+        return view.publishedAnywhere()
+                .flatMap(runs ->
+                        runs
+                                .matching(AbandonedAdoptions.class, (_, run) -> run.buildsClaims() && run.hasTables())
+                                .stream())
                 .filter(run -> !awaited.contains(run.key()) && !isUsed(run, view))
                 .toList();
     }

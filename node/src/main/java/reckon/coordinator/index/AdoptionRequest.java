@@ -18,15 +18,14 @@ import reckon.coordinator.index.ClaimBuilder.Target;
 import reckon.coordinator.member.Majority;
 import reckon.ledger.Gaps;
 import reckon.ledger.Indexes;
-import reckon.ledger.LedgerView;
 import reckon.ledger.MovedIndexes;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.UniqueIndex;
-import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory.Waivers;
@@ -71,7 +70,7 @@ final class AdoptionRequest {
         require(
                 wish.from() == null || names.size() == 1,
                 "Say with --index which of %s the query's keys are for.".formatted(String.join(", ", names)));
-        before = majority.readFresh(LedgerView::published);
+        before = majority.readFresh(view -> view.published(request.project()));
         Set<String> keys = wish.names().stream()
                 .flatMap(name -> runsNamed(name).stream())
                 .map(Run::key)
@@ -128,15 +127,15 @@ final class AdoptionRequest {
         var scope = new Amendment.Scope(
                 before.find(name).isPresent() ? null : name,
                 declared.tables(),
-                declared.series(),
-                declared.seriesPrefixes(),
+                fullNames(declared.series()),
+                fullNames(declared.seriesPrefixes()),
                 List.copyOf(declared.indexes().keySet()));
         before.find(name)
                 .filter(run -> before.indexes().needsAPattern(run, scope.indexes()))
-                .ifPresent(_ -> {
+                .ifPresent(run -> {
                     throw mistake(
                             "Run '%s' has another unique index, so skip it by a pattern of its pipeline's keys, such as --run '%s'."
-                                    .formatted(name, AdoptAdvice.patternOf(name)));
+                                    .formatted(name, run.keyPattern()));
                 });
         return runsNamed(name).stream()
                 .flatMap(run -> before.indexes().skipsOf(run, scope).stream())
@@ -144,7 +143,7 @@ final class AdoptionRequest {
     }
 
     private Outcome outcomeFor(RunProfile profile) {
-        PublishedRuns now = majority.read(LedgerView::published);
+        PublishedRuns now = majority.read(view -> view.published(request.project()));
         Indexes after = now.indexes();
         Outcome outcome = new Outcome(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
         for (String name : names) {
@@ -196,10 +195,10 @@ final class AdoptionRequest {
                         List.copyOf(declared.indexes().keySet()),
                         name -> Claims.of(new UniqueIndex(name, List.of(), tableOf(name), null, null))),
                 List.of(),
-                declared.series(),
-                declared.seriesPrefixes(),
+                fullNames(declared.series()),
+                fullNames(declared.seriesPrefixes()),
                 Waivers.NONE);
-        return new RunProfile(true, declared.tables(), List.of(), request.replaces(), null, use);
+        return new RunProfile(true, declared.tables(), List.of(), request.replaces(), null, use).in(request.project());
     }
 
     /** Adopts the named runs from their recorded variables or their tables. Returns why that failed for some. */
@@ -239,6 +238,10 @@ final class AdoptionRequest {
         constants.adopt(recorded);
         builder.adopt(target, published, request, ClaimBuilder.Scene.NONE);
         return failures;
+    }
+
+    private List<String> fullNames(List<String> series) {
+        return Lists.map(series, name -> Project.fullName(request.project(), name));
     }
 
     private String tableOf(String index) {

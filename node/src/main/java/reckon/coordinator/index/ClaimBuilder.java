@@ -29,7 +29,6 @@ import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.input.pin.PublishedFile;
 import reckon.ledger.Command;
-import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.plan.Column;
@@ -37,6 +36,7 @@ import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TableOutline;
@@ -93,7 +93,8 @@ public record ClaimBuilder(
         if (run.retention() != Retention.KEPT) {
             throw new ReckonException(USAGE, "Run '" + run.key() + "' has been retired, so its tables cannot be read.");
         }
-        return AdoptionSql.ofTables(run.key(), tablesOf(run), query);
+        Keys keys = AdoptionSql.ofTables(run.shortKey(), tablesOf(run), query);
+        return new Keys(run.key(), keys.preamble(), keys.query());
     }
 
     List<String> tablesOf(Run run) {
@@ -119,6 +120,7 @@ public record ClaimBuilder(
                         "the keys of " + (runs.size() == 1 ? runs.getFirst().run() : "earlier runs"))
                 .put("sql", sql)
                 .put("input", "/")
+                .put("project", request.project())
                 .put("max_rejects", Long.MAX_VALUE);
         List<String> kept = runs.getFirst().preamble().isEmpty()
                 ? List.of("variables", "time_zone", "priority")
@@ -142,7 +144,11 @@ public record ClaimBuilder(
     List<Column> columnsOf(Keys query, PipelineRequest request) {
         String sql = "CREATE TABLE %s AS %s".formatted(AdoptionSql.tableOf(0), query.query());
         Pipeline bound = bind(
-                requestFor(Amendment.Adopted.KEY_PREFIX, List.of(query), sql, request),
+                requestFor(
+                        Project.fullName(request.project(), Amendment.Adopted.KEY_PREFIX),
+                        List.of(query),
+                        sql,
+                        request),
                 Instant.now(),
                 UnaryOperator.identity());
         return Lists.filter(bound.steps(), step -> step.name().equals(AdoptionSql.tableOf(0)))
@@ -169,10 +175,10 @@ public record ClaimBuilder(
     /** Returns whether the keys were compared with all runs that have claims now. */
     private boolean buildAtOnce(
             Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request, Scene scene) {
-        String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
+        String key = Project.fullName(request.project(), Amendment.Adopted.KEY_PREFIX + UUID.randomUUID());
         List<Keys> queries = Lists.map(runs, Map.Entry::getKey);
         List<String> keys = Lists.map(queries, Keys::run);
-        List<IndexHistory.Held> standing = standingBeside(target.index, keys);
+        List<IndexHistory.Held> standing = standingBeside(request.project(), target.index, keys);
         // Lost claims are compared when they are built again. Waiting for them would leave two lost nights no way on.
         List<IndexHistory.Held> whole = Lists.filter(standing, held -> checks.areWhole(held.run(), held.claims()));
         IndexHistory others = new IndexHistory(key, runs.getFirst().getValue(), whole, null, List.of());
@@ -183,15 +189,15 @@ public record ClaimBuilder(
                 own,
                 view -> scene.published.apply(view).show(name -> name.equals(key) ? others : scene.claimed.apply(name)),
                 run -> keep(run, target, runs, scene));
-        awaitCommitsIn(target.index);
+        awaitCommitsIn(request.project(), target.index);
         return Set.copyOf(Lists.map(standing, IndexHistory.Held::run))
-                .containsAll(Lists.map(standingBeside(target.index, keys), IndexHistory.Held::run));
+                .containsAll(Lists.map(standingBeside(request.project(), target.index, keys), IndexHistory.Held::run));
     }
 
     /** Computes the keys and keeps none. Returns the outlines of {@link AdoptionSql#fingerprint}'s tables. */
     List<TableOutline> tryOut(Target target, Keys keys, PipelineRequest request, Scene scene) {
         List<TableOutline> found = new ArrayList<>();
-        String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
+        String key = Project.fullName(request.project(), Amendment.Adopted.KEY_PREFIX + UUID.randomUUID());
         PipelineRequest own = requestFor(key, List.of(keys), AdoptionSql.fingerprint(keys, target.names), request);
         withOwnRun(key, target, own, view -> scene.published.apply(view).show(scene.claimed), run -> {
             found.addAll(run.profile().contents());
@@ -201,9 +207,9 @@ public record ClaimBuilder(
     }
 
     /** A run stands from its commit, but its claims can be compared only once it is visible. */
-    void awaitCommitsIn(String index) {
-        PublishedRuns visible = planner.requests().visibleRuns();
-        for (Run run : majority.read(LedgerView::published).all()) {
+    void awaitCommitsIn(String project, String index) {
+        PublishedRuns visible = planner.requests().visibleRuns(project);
+        for (Run run : majority.read(view -> view.published(project)).all()) {
             if (visible.find(run.key()).isEmpty()
                     && run.profile().use().declared().contains(index)) {
                 AdoptionRequest.require(
@@ -221,8 +227,8 @@ public record ClaimBuilder(
     }
 
     /** None for a replaced run, whose keys others may have taken since. */
-    List<IndexHistory.Held> standingBeside(String index, List<String> keys) {
-        PublishedRuns runs = planner.requests().visibleRuns();
+    List<IndexHistory.Held> standingBeside(String project, String index, List<String> keys) {
+        PublishedRuns runs = planner.requests().visibleRuns(project);
         return keys.stream().allMatch(key -> runs.replacementOf(key).isPresent())
                 ? List.of()
                 : Lists.filter(
@@ -255,7 +261,7 @@ public record ClaimBuilder(
     private void withOwnRun(
             String key, Target target, PipelineRequest request, Consumer<PublishedView> view, Consumer<Run> reader) {
         // It would queue behind such a run, which may itself wait for these claims.
-        awaitCommitsIn(target.index);
+        awaitCommitsIn(request.project(), target.index);
         planner.awaitedAdoptions.put(key, new RunPlanner.Adoption(target.index, view));
         try {
             reader.accept(publish(key, target, request));

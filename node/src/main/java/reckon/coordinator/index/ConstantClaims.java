@@ -51,8 +51,9 @@ record ConstantClaims(ClaimBuilder builder, PipelineRequest request) {
             return;
         }
         Claims any = byRun.values().iterator().next();
-        List<Claims> others =
-                Lists.map(builder.standingBeside(any.index(), List.copyOf(byRun.keySet())), IndexHistory.Held::claims);
+        List<Claims> others = Lists.map(
+                builder.standingBeside(request.project(), any.index(), List.copyOf(byRun.keySet())),
+                IndexHistory.Held::claims);
         AdoptionRequest.require(
                 others.stream().allMatch(claims -> KeyColumn.match(claims.columns(), any.columns())),
                 "The unique index %s has other columns than %s."

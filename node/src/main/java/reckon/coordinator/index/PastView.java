@@ -41,7 +41,10 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
         // The ledger lists all that a run was shown, unless it reads its own tables. The account has those it pinned.
         List<String> shown = figuresOf(run).covers();
         List<String> read = Lists.join(shown, account.map(RunAccount::covers).orElse(List.of()));
-        PublishedRuns atItsCommit = builder.planner().requests().visibleRuns().upTo(run);
+        PublishedRuns atItsCommit = builder.planner()
+                .requests()
+                .visibleRuns(run.profile().project())
+                .upTo(run);
         List<PublishedPath> paths = run.profile().paths();
         // It last started after the latest run with which it takes turns, and so saw all that was committed before
         // that.
@@ -122,7 +125,7 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
     /** Those of {@link #meanwhile} that change what a pattern of the pipeline finds. A key that it names is no question. */
     List<Run> doubtfulFor(Pipeline pipeline) {
         List<PublishedPath> patterns = Lists.filter(
-                Lists.map(Planning.publishedPaths(pipeline.sources()), PublishedPath::new),
+                Lists.map(Planning.publishedPaths(pipeline.sources()), then::pathOf),
                 path -> path.namedKeys().isEmpty());
         return Lists.filter(meanwhile, other -> then.wouldChange(other, patterns));
     }
@@ -152,7 +155,7 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
         return readersOf(
                 pipeline,
                 glob -> !run.profile().reads().contains(glob)
-                        || gone.stream().anyMatch(other -> then.wouldShow(other, new PublishedPath(glob))));
+                        || gone.stream().anyMatch(other -> then.wouldShow(other, then.pathOf(glob))));
     }
 
     /** The names of the steps that read such a path, themselves or through others. */

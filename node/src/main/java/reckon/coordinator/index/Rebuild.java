@@ -31,6 +31,7 @@ import reckon.plan.Json;
 import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
@@ -96,7 +97,14 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     }
 
     private Optional<String> doubtAboutClaimed(Run run) {
-        return builder.planner().requests().visibleRuns().indexes().amendedBefore(run).reversed().stream()
+        return builder
+                .planner()
+                .requests()
+                .visibleRuns(request.project())
+                .indexes()
+                .amendedBefore(run)
+                .reversed()
+                .stream()
                 .findFirst()
                 .map(latest ->
                         ("Run '%s' may have read other claims than there are now, since earlier runs such as '%s' were"
@@ -144,8 +152,8 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
             }
             List<Column> columns = comparable(run, table, pipeline);
             if (!columns.isEmpty()) {
-                preamble.append(
-                        AdoptionSql.comparison(run.key(), table, columnsOf(table, pipeline), columns, compared.size()));
+                preamble.append(AdoptionSql.comparison(
+                        run.shortKey(), table, columnsOf(table, pipeline), columns, compared.size()));
                 compared.add(table);
                 comparesKeys |= table.equalsIgnoreCase(indexed)
                         && Lists.map(columns, column -> column.name().toLowerCase(Locale.ROOT))
@@ -174,11 +182,15 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
     private String asItRan(Run run, int microsLater) {
         Instant now = Instant.ofEpochMilli(run.admittedAtMillis()).plus(microsLater, ChronoUnit.MICROS);
         return AdoptionSql.asItRan(
-                request.file(), request.sql(), now, run.result().drawn());
+                request.file(),
+                request.sql(),
+                now,
+                Project.byShortName(request.project(), run.result().drawn()));
     }
 
     private IndexHistory seenBy(Run run, String name, Pipeline pipeline, PastView past) {
-        Indexes indexes = builder.planner().requests().visibleRuns().indexes();
+        Indexes indexes =
+                builder.planner().requests().visibleRuns(request.project()).indexes();
         List<KeyColumn> columns = pipeline.indexes().stream()
                 .filter(index -> index.name().equals(name))
                 .map(UniqueIndex::columns)

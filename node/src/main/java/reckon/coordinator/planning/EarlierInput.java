@@ -34,7 +34,9 @@ public final class EarlierInput {
             return Optional.of(
                     InputRecord.of(plan.request().root(), plan.stages().sources(), List.of()));
         }
-        return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find))
+        return majority.read(view -> Optional.ofNullable(key)
+                        .flatMap(view::run)
+                        .filter(run -> run.state().isCommitted()))
                 .flatMap(run -> InputVersions.storedRecordOf(records, run));
     }
 

@@ -28,6 +28,7 @@ import reckon.ledger.Run;
 import reckon.plan.Comparisons;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
+import reckon.plan.Project;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
@@ -72,13 +73,19 @@ public final class PublishedView implements EarlierRuns {
         this.replaces = replaces;
     }
 
-    /** Without a ledger, the warehouse's own records stand in for it. */
+    /** Of the project that the replaced run is in. */
     public static PublishedView of(Warehouse warehouse, @Nullable String replaces) {
+        return of(warehouse, Project.NONE, replaces);
+    }
+
+    /** Without a ledger, the warehouse's own records stand in for it. */
+    public static PublishedView of(Warehouse warehouse, String project, @Nullable String replaces) {
         LedgerState ledger = new LedgerState();
         var _ = ledger.apply(0, 0, new Command.CatchUp(warehouse.receipts()));
         var _ = ledger.apply(
                 1, 0, new Command.Amend(new Logbook(warehouse).read(null).amendments(), null));
-        return new PublishedView(ledger.view().published(), warehouse, null, replaces);
+        String place = project.isEmpty() && replaces != null ? ledger.view().ownerOf(replaces) : project;
+        return new PublishedView(ledger.view().published(place), warehouse, null, replaces);
     }
 
     /** For an adoption, which compares no keys and may be there to replace claims that are lost. */
@@ -177,7 +184,7 @@ public final class PublishedView implements EarlierRuns {
     /** It opens no run, since the oldest may be retired at any time. */
     private Map<List<Object>, String> firstPathByKind(SourceSpec spec) {
         List<PublishedPath> paths =
-                Lists.filter(Lists.map(spec.globs(), PublishedPath::new), path -> path.matchesFile(FIRST_FILE));
+                Lists.filter(Lists.map(spec.globs(), runs::pathOf), path -> path.matchesFile(FIRST_FILE));
         Map<List<Object>, String> first = new HashMap<>();
         for (Run run : runs.shownTo(paths, replaces)) {
             for (TableOutline table : run.profile().contents()) {
@@ -199,7 +206,7 @@ public final class PublishedView implements EarlierRuns {
         if (compared != null) {
             return compared.filesOf(Comparisons.tableOf(spec).orElseThrow());
         }
-        List<PublishedPath> paths = Lists.map(spec.globs(), PublishedPath::new);
+        List<PublishedPath> paths = Lists.map(spec.globs(), runs::pathOf);
         paths.forEach(this::refuseIfRetired);
         List<Run> standing = runs.shownTo(paths, replaces);
         List<Run> shown = gone.isEmpty() ? standing : Lists.filter(standing, run -> !gone.contains(run));
@@ -263,7 +270,7 @@ public final class PublishedView implements EarlierRuns {
     /** The paths of its sources without a file, if one of these runs is to publish something under them. */
     public List<String> awaitedFrom(List<Run> open) {
         return empty.stream()
-                .filter(glob -> open.stream().anyMatch(run -> runs.wouldShow(run, new PublishedPath(glob))))
+                .filter(glob -> open.stream().anyMatch(run -> runs.wouldShow(run, runs.pathOf(glob))))
                 .toList();
     }
 
@@ -280,8 +287,8 @@ public final class PublishedView implements EarlierRuns {
 
     public List<Columns> columnsRead() {
         return fieldsBySource.entrySet().stream()
-                .flatMap(read -> read.getKey().globs().stream()
-                        .map(glob -> new Columns(new PublishedPath(glob), read.getValue())))
+                .flatMap(read ->
+                        read.getKey().globs().stream().map(glob -> new Columns(runs.pathOf(glob), read.getValue())))
                 .toList();
     }
 
@@ -364,7 +371,7 @@ public final class PublishedView implements EarlierRuns {
             readers.forEach(reader -> new StrayCorrections(runs).requireNoneUnder(reader, replaces));
         }
         for (String glob : globs) {
-            PublishedPath path = new PublishedPath(glob);
+            PublishedPath path = runs.pathOf(glob);
             if (fruitful.contains(path.toString())) {
                 continue;
             }
@@ -387,8 +394,8 @@ public final class PublishedView implements EarlierRuns {
         }
     }
 
-    private static List<PublishedPath> pathsOf(Source source) {
-        return Lists.map(Planning.publishedPaths(List.of(source)), PublishedPath::new);
+    private List<PublishedPath> pathsOf(Source source) {
+        return Lists.map(Planning.publishedPaths(List.of(source)), runs::pathOf);
     }
 
     /** Two readers that would share no run must not both show a replacement, each under one of its keys. */
@@ -415,7 +422,7 @@ public final class PublishedView implements EarlierRuns {
 
     /** If earlier nights of this pipeline find each other's tables, later ones must find this one's too. */
     private void checkKey(List<String> globs, List<String> tables) {
-        List<PublishedPath> paths = globs.stream().map(PublishedPath::new).toList();
+        List<PublishedPath> paths = globs.stream().map(runs::pathOf).toList();
         if (paths.stream().anyMatch(path -> matchesOwn(path, tables))) {
             return;
         }

@@ -44,7 +44,7 @@ public final class Readings {
                                 .map(Column::name)
                                 .sorted()
                                 .toList(),
-                        pinnedUnder(new PublishedPath(path), source, published)));
+                        pinnedUnder(published.pathOf(path), source, published)));
             }
         });
         return Provenance.of(Lists.distinct(readings));

@@ -12,7 +12,6 @@ import reckon.coordinator.records.InputVersions;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
-import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.warehouse.Warehouse;
@@ -51,14 +50,14 @@ public record RequestPlanner(
         return new InputVersions(warehouse.records(), cluster.inputOf(request, scheduler));
     }
 
-    public PublishedRuns visibleRuns() {
+    public PublishedRuns visibleRuns(String project) {
         publisher.awaitFirstPass();
-        return majority.read(LedgerView::published)
+        return majority.read(view -> view.published(project))
                 .only(run -> run.state() == Run.State.PUBLISHED
                         || publisher.visibleAtMillis(run.id()).isPresent());
     }
 
     private PublishedView viewOf(PipelineRequest request) {
-        return new PublishedView(visibleRuns(), warehouse, request.key(), request.replaces());
+        return new PublishedView(visibleRuns(request.project()), warehouse, request.key(), request.replaces());
     }
 }

@@ -5,6 +5,7 @@ import reckon.input.delivery.PinnedCopies;
 import reckon.ledger.Execution;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.night.InputRecord;
@@ -19,7 +20,7 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 plan.request().root(),
                 warehouse,
                 plan.request().timeZone(),
-                execution.series(),
+                Project.byShortName(run.profile().project(), execution.series()),
                 execution.number());
     }
 

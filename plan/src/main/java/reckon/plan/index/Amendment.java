@@ -4,11 +4,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Project;
 
-/** A change to an index that no run's commit makes. Runs go by their keys. It is a stored format. */
+/** A change to an index or a project that no run's commit makes. Runs go by their keys. It is a stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Amendment {
+    /** Empty if it concerns none. */
     String index();
 
     /**
@@ -80,7 +83,29 @@ public sealed interface Amendment {
      *
      * @param declared sorted
      */
-    record Exempted(List<String> declared, String index) implements Amendment {}
+    record Exempted(
+            List<String> declared,
+            String index,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) implements Amendment {
+        public Exempted {
+            project = Objects.requireNonNullElse(project, Project.NONE);
+        }
+
+        public Exempted(List<String> declared, String index) {
+            this(declared, index, Project.NONE);
+        }
+    }
+
+    /** The index is meant to begin without claims here, although its name is in use on the other side of a project's border. */
+    record Opened(String project, String index) implements Amendment {}
+
+    /** Carries a project through the logbook, so that a recovery learns it. */
+    record Founded(Project project) implements Amendment {
+        @Override
+        public String index() {
+            return "";
+        }
+    }
 
     /** Those that were made together, by the logbook's entry of this epoch and number. */
     record Batch(long epoch, long entry, List<Amendment> amendments) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.Provenance;
 import reckon.plan.PublishedPath;
 import reckon.plan.TableOutline;
@@ -24,6 +25,7 @@ import reckon.plan.night.Night;
  * @param indexes null up to stored format 3, and while the run has no plan
  * @param contents of its tables, from the commit on; empty up to stored format 4
  * @param provenance null up to stored format 7, and while the run has no plan
+ * @param project it meets only the runs of this one; {@link Project#NONE} up to stored format 8
  */
 public record RunProfile(
         boolean recorded,
@@ -33,7 +35,8 @@ public record RunProfile(
         @Nullable Night night,
         @Nullable IndexUse indexes,
         List<TableOutline> contents,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
 
     /** The table of the rows that {@code store_rejects} has left out. */
@@ -41,6 +44,7 @@ public record RunProfile(
 
     public RunProfile {
         contents = Objects.requireNonNullElse(contents, List.of());
+        project = Objects.requireNonNullElse(project, Project.NONE);
     }
 
     public RunProfile(
@@ -50,7 +54,7 @@ public record RunProfile(
             @Nullable String replaces,
             @Nullable Night night,
             @Nullable IndexUse indexes) {
-        this(recorded, tables, reads, replaces, night, indexes, List.of(), null);
+        this(recorded, tables, reads, replaces, night, indexes, List.of(), null, Project.NONE);
     }
 
     public RunProfile(boolean recorded, List<String> tables, List<String> reads, @Nullable String replaces) {
@@ -58,11 +62,15 @@ public record RunProfile(
     }
 
     public RunProfile billing(@Nullable Night billed) {
-        return new RunProfile(recorded, tables, reads, replaces, billed, indexes, contents, provenance);
+        return new RunProfile(recorded, tables, reads, replaces, billed, indexes, contents, provenance, project);
+    }
+
+    public RunProfile in(String owner) {
+        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, provenance, owner);
     }
 
     public RunProfile with(Provenance known) {
-        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, known);
+        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, known, project);
     }
 
     public RunProfile inTurn(long number) {
@@ -74,7 +82,8 @@ public record RunProfile(
                 night,
                 indexes == null ? null : indexes.inTurn(number),
                 contents,
-                provenance);
+                provenance,
+                project);
     }
 
     /** With the claims and the contents that these files of the run hold. */
@@ -91,7 +100,8 @@ public record RunProfile(
                 night,
                 indexes == null ? null : indexes.writtenAs(files),
                 outlines,
-                provenance);
+                provenance,
+                project);
     }
 
     /** Whether two executions of a run have left the same claims and contents. */
@@ -106,7 +116,8 @@ public record RunProfile(
 
     /** For a run that the leader submits itself. */
     public RunProfile buildingClaims() {
-        return new RunProfile(recorded, tables, reads, replaces, night, use().buildingClaims(), contents, provenance);
+        return new RunProfile(
+                recorded, tables, reads, replaces, night, use().buildingClaims(), contents, provenance, project);
     }
 
     public IndexUse use() {
@@ -114,6 +125,6 @@ public record RunProfile(
     }
 
     public List<PublishedPath> paths() {
-        return reads.stream().map(PublishedPath::new).toList();
+        return Lists.map(reads, text -> new PublishedPath(project, text));
     }
 }
