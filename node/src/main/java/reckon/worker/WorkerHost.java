@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.exchange.Checkpoint;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -327,6 +328,11 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 (passes ? smallUploads : uploads).execute(() -> attempt(job, () -> store(job, computed, millis)));
             }
         }));
+    }
+
+    @Override
+    public void store(Checkpoint checkpoint) {
+        onCore(now -> core.stored(checkpoint, null, 0, now));
     }
 
     @Override

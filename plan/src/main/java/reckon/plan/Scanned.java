@@ -12,6 +12,11 @@ public record Scanned(int source, List<FileRead> reads, boolean isSample) {
         this(source, reads, false);
     }
 
+    /** As a task has it that finds its output stored, in a plan that has this index for the source. */
+    public Scanned storedFor(int otherSource) {
+        return new Scanned(otherSource, reads, isSample);
+    }
+
     public Scanned asSample() {
         return new Scanned(source, reads, true);
     }

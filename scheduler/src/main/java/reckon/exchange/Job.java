@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ public final class Job {
     private final Map<Integer, Draft[]> drafts = new HashMap<>();
     private final Map<Integer, Fold.State> states = new TreeMap<>();
     private final Map<Integer, Set<Block>> foldedBlocks = new HashMap<>();
+    private @Nullable Result restored;
     private volatile boolean cancelled;
     private volatile boolean multiplied;
     private boolean multipliedIsTold;
@@ -73,6 +75,22 @@ public final class Job {
     /** See {@link Order.Assign#voucher}. */
     public Optional<List<FileRead>> voucher() {
         return Optional.ofNullable(assign.voucher());
+    }
+
+    /** Where its output is stored, if it is to fetch that and compute nothing. */
+    public Optional<Order.Restore> restore() {
+        return Optional.ofNullable(assign.restore());
+    }
+
+    /** Adds a stored page, as {@link Checkpoint.Part} described it. */
+    public void addStored(int output, int partition, Page page) {
+        add(restore().orElseThrow().stage().outputs().get(output), partition, page, 0);
+    }
+
+    /** All stored pages have been added. Returns the report with which to finish it. */
+    public TaskReport restoredAs(Result stored) {
+        restored = restore().orElseThrow().stage().withIds(stored);
+        return restored.report();
     }
 
     /** In the order of their producers. */
@@ -158,13 +176,13 @@ public final class Job {
     Output complete(TaskReport report, long millis) {
         List<Integer> edges = shape.stages().get(stage()).outputs();
         var output = new Output(shape);
-        List<Result.Peak> peaks =
-                edges.stream().flatMap(edge -> peakOf(edge).stream()).toList();
+        List<Result.Peak> peaks = restored != null ? restored.peaks() : edges.stream().flatMap(edge -> peakOf(edge).stream()).toList();
         long[] made = new long[edges.size()];
         for (int index = 0; index < made.length; index++) {
-            made[index] = addBlocks(edges.get(index), report, output);
+            made[index] = restored != null ? restored.made()[index] : digestOf(edges.get(index), report);
+            addBlocks(edges.get(index), made[index], output);
         }
-        long[] seen = assign.inputs().stream()
+        long[] seen = restored != null ? restored.seen() : assign.inputs().stream()
                 .mapToLong(input -> blocks(input.edge()).stream()
                         .mapToLong(block -> Result.term(block.producer, block.digest))
                         .sum())
@@ -185,7 +203,7 @@ public final class Job {
     }
 
     /** The digest covers where the rows went as well as what they are. */
-    private long addBlocks(int edge, TaskReport report, Output output) {
+    private long digestOf(int edge, TaskReport report) {
         Draft[] partitions = draftsOf(edge);
         long digest = report.sent().stream()
                 .filter(sent -> sent.edge() == edge)
@@ -196,6 +214,11 @@ public final class Job {
                     ? 0
                     : Result.term(place, partitions[place].rows);
         }
+        return digest;
+    }
+
+    private void addBlocks(int edge, long digest, Output output) {
+        Draft[] partitions = draftsOf(edge);
         EdgeShape edgeShape = shape.edges().get(edge);
         for (int place = 0; place < partitions.length; place++) {
             List<Page> pages = partitions[place] == null ? List.of() : partitions[place].pages;
@@ -203,7 +226,6 @@ public final class Job {
             output.put(new Block(edge, task(), partition, attempt(), digest, pages));
         }
         drafts.remove(edge);
-        return digest;
     }
 
     private long countRemote() {

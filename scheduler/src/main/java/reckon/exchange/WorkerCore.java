@@ -161,6 +161,12 @@ public final class WorkerCore {
         }
     }
 
+    /** @param place by which a restoring attempt finds it; null if it was not stored */
+    public void stored(Checkpoint checkpoint, @Nullable String place, long uploadMillis, long nowMillis) {
+        session.setClock(nowMillis);
+        session.report(checkpoint.close(place, uploadMillis));
+    }
+
     public void examined(Report.InRun answer, long nowMillis) {
         session.setClock(nowMillis);
         session.report(answer);

@@ -28,6 +28,11 @@ public interface WorkerEffects {
     /** Puts pages on the disk for good, and answers with {@link WorkerCore#synced}. */
     void sync(String run, long attempt, List<Page> pages);
 
+    /** Beside the slots' jobs. To be answered with {@link WorkerCore#stored}, within a bounded time. */
+    default void store(Checkpoint checkpoint) {
+        throw new UnsupportedOperationException("No run of this host has a stage with a name");
+    }
+
     /** Beside the slots' jobs. To be answered with {@link WorkerCore#examined}, unless the machine has no input. */
     default void examine(Order.AboutCopies question) {}
 

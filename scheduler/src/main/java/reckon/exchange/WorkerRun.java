@@ -99,6 +99,7 @@ final class WorkerRun {
             case Order.Cancel cancel -> cancel(cancel.attempt());
             case Order.HandOver handOver -> handovers.give(handOver);
             case Order.AboutCopies question -> context.effects.examine(question);
+            case Order.Store store -> context.effects.store(new Checkpoint(store, context, outputs));
             case Order.Hurry hurry -> hurry(hurry.attempt());
             case Order.Release release -> {
                 release.edges().forEach(this::free);
@@ -321,7 +322,7 @@ final class WorkerRun {
         for (Gathering attempt : attempts.values()) {
             if (attempt.job == null || !attempt.job.isCancelled()) {
                 Order.Assign assign = attempt.assign;
-                active.add(new Report.Active(assign.attempt(), assign.stage(), assign.task(), attempt.started, null));
+                active.add(new Report.Active(assign.attempt(), assign.stage(), assign.task(), attempt.started, null, assign.restore() != null));
             }
         }
         storing.values().stream()

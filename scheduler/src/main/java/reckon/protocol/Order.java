@@ -73,6 +73,7 @@ public sealed interface Order {
      * @param push false when it is not known who needs the output, so that it waits to be fetched
      * @param voucher null if the worker's copies of the task's files were pinned. Else what was read of pinned copies,
      *     which its own must have too before it makes a row from them.
+     * @param restore where the task's blocks are stored, if the attempt is to fetch them. It then has no inputs.
      */
     record Assign(
             String run,
@@ -82,8 +83,17 @@ public sealed interface Order {
             int priority,
             boolean push,
             List<Input> inputs,
-            @Nullable List<FileRead> voucher)
-            implements InRun {}
+            @Nullable List<FileRead> voucher, @Nullable Restore restore) implements InRun {
+        public Assign(String run, long attempt, int stage, int task, int priority, boolean push, List<Input> inputs, @Nullable List<FileRead> voucher) {
+            this(run, attempt, stage, task, priority, push, inputs, voucher, null);
+        }
+    }
+
+    /** @param place as {@link Report.Stored} gave it */
+    record Restore(NamedStage stage, String place) {}
+
+    /** Store these finished attempts beside the slots' work, even if the run ends. To be answered with {@link Report.Stored}. */
+    record Store(String run, NamedStage stage, long[] attempts) implements InRun {}
 
     /** A question that takes the worker's disk to answer. */
     sealed interface AboutCopies extends InRun {}
@@ -140,8 +150,9 @@ public sealed interface Order {
      *
      * @param number above the id of every attempt so far, and below all later ones
      * @param live in ascending order, the attempts that it does not count yet
+     * @param liveMillis for how long each of those has worked
      */
-    record Tally(String run, long number, long[] live, int attempts, long taskMillis, long speculativeMillis)
+    record Tally(String run, long number, long[] live, long[] liveMillis, int attempts, long taskMillis, long speculativeMillis)
             implements InRun {}
 
     /** Other workers' finished attempts, of which the next leader is to be told. */

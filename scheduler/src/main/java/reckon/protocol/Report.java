@@ -37,7 +37,11 @@ public sealed interface Report {
             int stage,
             int task,
             boolean started,
-            @Nullable Storing storing) {}
+            @Nullable Storing storing, boolean restores) {
+        public Active(long attempt, int stage, int task, boolean started, @Nullable Storing storing) {
+            this(attempt, stage, task, started, storing, false);
+        }
+    }
 
     record Heartbeat(List<String> runs) implements Report {}
 
@@ -117,6 +121,12 @@ public sealed interface Report {
 
     /** @param reads of the task's files, or none if they are no longer as they were pinned */
     record Vouched(String run, int stage, int task, List<FileRead> reads) implements InRun {}
+
+    /**
+     * @param tasks those of which the worker still had all blocks
+     * @param place null if they were not stored
+     */
+    record Stored(String run, NamedStage stage, int[] tasks, @Nullable String place, long bytes, long millis) implements InRun {}
 
     /** Blocks that arrived could not be stored, or synced. */
     record DiskFull(String run, String cause) implements InRun {}

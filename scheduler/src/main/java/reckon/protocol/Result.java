@@ -30,6 +30,11 @@ public record Result(
         return new Result(attempt, stage, task, millis, whole, made, seen, peaks, remoteBytes, this.whole);
     }
 
+    /** As that of an attempt which took no time. */
+    public Result byAttempt(long other) {
+        return new Result(other, stage, task, 0, report, made, seen, peaks, 0, whole);
+    }
+
     /** As it holds for the worker with its durable copy. */
     public Result atReplica(RunShape shape) {
         boolean hasAll = shape.stages().get(stage).outputs().stream()

@@ -26,6 +26,9 @@ final class Attempt {
     long endedMillis = -1;
     StageTimes.Input input = StageTimes.Input.USUAL;
     boolean copy;
+
+    /** It fetches the task's stored blocks. */
+    boolean restores;
     /** It was queued behind full slots. */
     boolean ahead;
     /** It waits for a producer to run again, so it does not count against its worker's slots. */
@@ -104,6 +107,6 @@ final class Attempt {
                 endedMillis,
                 state,
                 copy,
-                note);
+                restores && note.isEmpty() ? "restores stored output" : note);
     }
 }

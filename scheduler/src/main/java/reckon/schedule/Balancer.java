@@ -27,6 +27,9 @@ final class Balancer {
 
     /** Learns from an attempt that has left its slot, and from the one that it overtook. */
     void computed(Attempt attempt, long millis) {
+        if (attempt.restores) {
+            return;
+        }
         StageTimes times = attempt.task.stage.times;
         times.computed(attempt.input, millis, attempt.member.speed);
         for (Attempt other : attempt.task.live) {
@@ -52,7 +55,7 @@ final class Balancer {
             }
             if (isWorthMoving(attempt)) {
                 move(attempt);
-            } else if (attempt.equals(attempt.task.live.getLast()) && !Retries.isTooLarge(attempt.task.shortages)) {
+            } else if (!attempt.restores && attempt.equals(attempt.task.live.getLast()) && !Retries.isTooLarge(attempt.task.shortages)) {
                 List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
                 if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
                         && speculation.hasRoom(live.getLast(), copies)

@@ -42,7 +42,7 @@ final class Lineage {
             return;
         }
         demandInputs(task);
-        for (int edge : task.stage.shape.inputs()) {
+        for (int edge : task.stored != null ? List.<Integer>of() : task.stage.shape.inputs()) {
             if (run.edge(edge).spread() == Spread.FORWARD
                     && run.producerOf(edge).tasks.get(task.index).holders.isEmpty()) {
                 return;
@@ -63,6 +63,9 @@ final class Lineage {
     }
 
     private void demandInputs(Task task) {
+        if (task.stored != null) {
+            return;
+        }
         Homes homes = run.shape.homes().get(task.stage.id);
         boolean hasLostHome =
                 homes.current(task.index) != homes.first(task.index) || run.avoided.contains(run.homeOf(task));
@@ -94,7 +97,7 @@ final class Lineage {
                 boolean wasFirst = homes.first(task.index) == place;
                 if (task.wanted && (wasFirst || homes.current(task.index) == place)) {
                     demandInputs(task);
-                    if (wasFirst && !member.alive) {
+                    if (wasFirst && !member.alive && task.stored == null) {
                         demandStreamed(stage);
                     }
                 }
@@ -149,7 +152,7 @@ final class Lineage {
         }
         task.stage.lost.add(task);
         task.stage.hasLostOutput = true;
-        if (forwardConsumers(task).stream().anyMatch(consumer -> consumer.wanted && !isRunning(consumer))) {
+        if (forwardConsumers(task).stream().anyMatch(consumer -> consumer.wanted && consumer.stored == null && !isRunning(consumer))) {
             demand(task);
         }
     }

@@ -227,8 +227,9 @@ final class Placement {
         var attempt = new Attempt(run.members.nextAttemptId(), task, member, run.now);
         attempt.ahead = !member.hasFreeSlot();
         attempt.copy = !task.live.isEmpty();
+        attempt.restores = task.stored != null;
         run.open(attempt);
-        List<Order.Input> inputs = task.stage.shape.inputs().stream()
+        List<Order.Input> inputs = attempt.restores ? List.of() : task.stage.shape.inputs().stream()
                 .map(edge -> sources.inputOf(edge, task, member))
                 .toList();
         run.members.send(
@@ -241,7 +242,7 @@ final class Placement {
                         Backlog.priority(task),
                         !attempt.redo,
                         inputs,
-                        task.readsLateCopyOn(member) ? task.voucher : null));
+                        task.readsLateCopyOn(member) ? task.voucher : null, task.stored));
     }
 
     private String lastNote(Task task) {

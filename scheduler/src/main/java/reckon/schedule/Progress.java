@@ -28,6 +28,7 @@ final class Progress {
     private final BitSet spare = new BitSet();
     private final List<StageState> scans;
     private boolean scanned;
+    private boolean isFinished;
 
     Progress(Run run, Lineage lineage, Witnesses witnesses) {
         this.run = run;
@@ -63,6 +64,10 @@ final class Progress {
         }
     }
 
+    boolean isFinished() {
+        return isFinished;
+    }
+
     Made made() {
         return run.flows.made(run, released::get);
     }
@@ -87,10 +92,21 @@ final class Progress {
     }
 
     private void finish() {
-        Digests.mismatch(run).ifPresent(cause -> run.fail(Kind.DATA, cause));
+        Digests.mismatch(run).ifPresent(this::disagree);
         if (run.stop()) {
-            run.effects.finished(
+ isFinished = true;
+ run.effects.finished(
                     run.request.runId(), run.request.execution(), reportsOf(run.stages), RunSummary.figures(run));
+        }
+    }
+
+    /** Stored work must not fail a run, so it is first tried without. */
+    private void disagree(String cause) {
+        if (!run.hasStoredWork) {
+            run.fail(Kind.DATA, cause);
+        } else if (run.stop()) {
+            run.distrustsStoredWork = true;
+            run.effects.restart(run.request.runId(), run.request.execution(), cause + ", so stored work is left out");
         }
     }
 

@@ -46,6 +46,20 @@ final class Results {
         }
     }
 
+    /** Nothing will read the task's blocks, so its stored result is enough. It runs if they are needed after all. */
+    void adopt(Task task, Result stored) {
+        if (task.finished == null) {
+            Result result = stored.byAttempt(run.members.nextAttemptId());
+            if (task.result == null) {
+                count(task, result);
+            } else {
+                task.stage.storing--;
+            }
+            task.finished = result;
+        }
+        lineage.satisfy(task);
+    }
+
     /** Returns whether it is the first attempt of its task to finish. */
     private boolean finish(Member member, Task task, Result result) {
         Long chosen = task.stage.chosenAttempt(task.index);
@@ -105,6 +119,7 @@ final class Results {
             run.close(attempt, state, "");
         }
         attempt.state = state;
+        task.origin = attempt.restores || state == State.OVERTAKEN ? task.origin : null;
         attempt.endedMillis = run.now;
         attempt.startedMillis = attempt.leftSlotMillis(run.now) - result.millis();
         run.shuffledBytes += state == State.OVERTAKEN ? 0 : result.remoteBytes();
@@ -142,6 +157,7 @@ final class Results {
         Attempt attempt = run.attempts.get(active.attempt());
         if (attempt == null) {
             attempt = new Attempt(active.attempt(), task, member, run.now);
+            attempt.restores = active.restores();
             run.open(attempt);
         } else if (!attempt.isLive()) {
             run.open(attempt);

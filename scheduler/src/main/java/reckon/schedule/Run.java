@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import reckon.schedule.policy.CheckpointPrice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -46,6 +47,7 @@ final class Run {
     final Exclusions<Member> exclusions = new Exclusions<>();
     final LossRate<Member> losses;
     final AttemptLimit attemptLimit = new AttemptLimit(this);
+    final CheckpointPrice checkpointPrice = new CheckpointPrice();
     final Roster roster;
     final Tallies tallies;
     final NewSeries newSeries;
@@ -60,6 +62,12 @@ final class Run {
     final Map<Long, Attempt> attempts = new LinkedHashMap<>();
     final Set<Attempt> live = new LinkedHashSet<>();
     private final Map<Member, Share> shares = new LinkedHashMap<>();
+
+    /** Some of its tasks have been found in the store, or put there. */
+    boolean hasStoredWork;
+
+    /** Its digests have disagreed, which may be the fault of that work. */
+    boolean distrustsStoredWork;
 
     RunShape shape;
     long now;

@@ -41,6 +41,9 @@ final class RunDriver {
     private final Drains drains;
     private final SpareCopies spareCopies;
     private final LateCopies lateCopies;
+    private final Lookout lookout;
+    private final Adoption adoption;
+    private final Checkpoints checkpoints;
     private final Standstill standstill;
     private long unhinderedMillis;
     private long lookedMillis;
@@ -56,7 +59,8 @@ final class RunDriver {
     private boolean takingOver;
     private long lastInventoryMillis;
 
-    RunDriver(Run run) {
+    RunDriver(Run run, Lookout lookout) {
+ this.lookout = lookout;
         this.run = run;
         placement = new Placement(run);
         lineage = new Lineage(run, placement);
@@ -71,6 +75,8 @@ final class RunDriver {
         spareCopies = new SpareCopies(run, heirs);
         lateCopies = new LateCopies(run, placement, lineage);
 
+        adoption = new Adoption(run, lineage, results);
+        checkpoints = new Checkpoints(run, lookout.work());
         begin = new Order.Begin(
                 run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
         begunMillis = run.now;
@@ -82,6 +88,7 @@ final class RunDriver {
         relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
         run.members.alive().forEach(lateCopies::attached);
         recovery.followLinks();
+ lookout.take().ifPresent(adoption::take);
         progress.advance();
     }
 
@@ -125,6 +132,27 @@ final class RunDriver {
         return Optional.ofNullable(legacy);
     }
 
+    /** Stops it for good. What a later submission could use of it is stored first. */
+    void end() {
+        run.stop();
+        if (!progress.isFinished() && !run.distrustsStoredWork) {
+            checkpoints.salvage();
+        }
+    }
+
+    /** A run that has ended has stored more of a stage. */
+    void storedElsewhere(String name) {
+        if (lookout.isLooking()
+                || run.stages.stream().anyMatch(stage -> stage.named != null && stage.named.name().equals(name))) {
+            lookout.lookAgain(run.now);
+        }
+    }
+
+    /** Whether the run's next execution may use stored work. */
+    boolean trustsStoredWork() {
+        return !run.distrustsStoredWork && !lookout.work().equals(StoredWork.NONE);
+    }
+
     private void finishTakingOver() {
         takingOver = false;
         run.avoided.addAll(awaited);
@@ -132,6 +160,7 @@ final class RunDriver {
         remembered.sort(Comparator.comparingInt(each -> -each.result().stage()));
         remembered.forEach(each -> results.recall(each.member(), each.result()));
         remembered.clear();
+ lookout.take().ifPresent(adoption::take);
         progress.advance();
     }
 
@@ -150,6 +179,7 @@ final class RunDriver {
         }
         run.tallies.found(holding == null ? null : holding.tally());
         recovery.returned(member);
+ checkpoints.forget(member);
         if (holding != null) {
             run.losses.cameBack(member);
         }
@@ -185,6 +215,7 @@ final class RunDriver {
     void lost(Member member, String cause) {
         recovery.lost(member, cause);
         witnesses.lost(member);
+ checkpoints.forget(member);
         if (!member.draining) {
             run.losses.lost(member, run.now);
         }
@@ -198,6 +229,7 @@ final class RunDriver {
         switch (report) {
             case Report.NeedPlan _ -> sendPlan(member);
             case Report.Shape _ -> {}
+ case Report.Stored stored -> checkpoints.stored(member, stored);
             case Report.Finished finished -> finished(member, finished);
             case Report.DiskFull full -> recovery.diskFull(member, full.cause());
             case Report.Started started ->
@@ -227,7 +259,9 @@ final class RunDriver {
     private void failed(Attempt attempt, Report.Failed failure) {
         boolean mayBeOfTheCopy =
                 failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
-        if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
+        if (attempt.restores) {
+ adoption.failed(attempt, failure.cause());
+ } else if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
             lateCopies.refuted(attempt, failure.cause());
         } else {
             recovery.failed(attempt, failure);
@@ -275,12 +309,22 @@ final class RunDriver {
     }
 
     void tick() {
+ lookout.tick(run.now);
         if (takingOver) {
             if (haveInventoriesStopped()) {
                 finishTakingOver();
             }
             return;
         }
+        lookout.take().ifPresent(found -> {
+            adoption.take(found);
+            progress.advance();
+        });
+        if (run.over) {
+            return;
+        }
+        adoption.tick();
+        checkpoints.tick();
         recovery.tick();
         spareCopies.tick();
         witnesses.tell();

@@ -31,8 +31,8 @@ final class RunSummary {
                         stage.tasks.size(),
                         stage.finished - stage.storing,
                         running[stage.id],
-                        stage.redoing()))
-                .toList();
+                        stage.redoing(),
+                        stage.reused(), stage.storedTasks, stage.storedBytes)).toList();
         return new RunView(all == 0 ? 1 : Math.min(1, done / all), waitingFor, stages, figures(run));
     }
 
@@ -78,6 +78,11 @@ final class RunSummary {
         for (Attempt attempt : run.attempts.values()) {
             if (attempt.state == State.FINISHED || (attempt.isLive() && !attempt.redo)) {
                 usefulMillis += attempt.workedMillis(run.now);
+            }
+        }
+        for (StageState stage : run.stages) {
+            for (Task task : stage.tasks) {
+                usefulMillis += task.origin == null ? 0 : run.tallies.sparedMillis(task.origin);
             }
         }
         long redoneMillis = Math.max(0, total.taskMillis() - total.speculativeMillis() - usefulMillis);

@@ -57,6 +57,7 @@ public final class Scheduler {
         final RunRequest request;
         final Standstill standstill;
         final @Nullable Legacy legacy;
+ final Lookout lookout;
         long askedMillis = Long.MIN_VALUE / 2;
         int asks;
 
@@ -64,7 +65,8 @@ public final class Scheduler {
         @Nullable
         RunShape shape;
 
-        Pending(RunRequest request, @Nullable Legacy legacy, long now) {
+        Pending(RunRequest request, @Nullable Legacy legacy, Lookout lookout, long now) {
+ this.lookout = lookout;
             this.legacy = legacy;
             this.request = request;
             this.standstill = new Standstill(request.hasDeadline(), now);
@@ -116,6 +118,9 @@ public final class Scheduler {
                 .flatMap(RunDriver::legacy)
                 .filter(left -> left.isFor(request))
                 .orElse(null);
+        boolean trusts = driver(request.runId()).map(RunDriver::trustsStoredWork).orElse(true);
+        var lookout = new Lookout(trusts ? request.stored() : StoredWork.NONE, now);
+        boolean isSequel = driver(request.runId()).isPresent();
         if (legacy == null) {
             end(request.runId(), nowMillis);
         } else {
@@ -124,8 +129,11 @@ public final class Scheduler {
         }
         ended.remove(request.runId());
 
-        pending.put(request.name(), new Pending(request, legacy, now));
+        pending.put(request.name(), new Pending(request, legacy, lookout, now));
         beginPending();
+        if (isSequel || pending.containsKey(request.name())) {
+            lookout.lookNow(now);
+        }
         precedence.tick(going(), now);
         dispatch(null);
     }
@@ -178,7 +186,7 @@ public final class Scheduler {
         setTime(nowMillis);
         pending.values().removeIf(run -> run.request.runId().equals(runId));
         driver(runId).ifPresent(driver -> {
-            driver.run.stop();
+            driver.end();
             runs.remove(driver.run.name);
             members.broadcast(new Order.End(driver.run.name));
         });
@@ -343,11 +351,11 @@ public final class Scheduler {
                         Standstill.gaveUp(RunSummary.WORKERS));
             } else if (run.legacy != null) {
                 if (run.legacy.isAgreed() && !members.roster().isEmpty()) {
-                    begin(run.legacy.agreedIn(run.request), newShape(run.request))
+                    begin(run.legacy.agreedIn(run.request), run.lookout, newShape(run.request))
                             .inherit(run.legacy);
                 }
             } else if (holders.isEmpty() && hasSettled() && !members.roster().isEmpty()) {
-                begin(run.request, newShape(run.request)).beginAfresh();
+                begin(run.request, run.lookout, newShape(run.request)).beginAfresh();
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {
                 run.askedMillis = now;
                 members.send(holders.get(run.asks++ % holders.size()), new Order.SendShape(name));
@@ -363,7 +371,7 @@ public final class Scheduler {
                 || asked.stream().anyMatch(run -> run.shape != null && now - run.askedMillis >= ASK_AGAIN_MILLIS)) {
             for (Pending run : asked) {
                 if (run.shape != null) {
-                    begin(run.request, run.shape).takeOver();
+                    begin(run.request, run.lookout, run.shape).takeOver();
                 }
             }
         }
@@ -373,8 +381,8 @@ public final class Scheduler {
         return RunShape.of(request.name(), members.term(), members.roster(), request.plan(), topology);
     }
 
-    private RunDriver begin(RunRequest request, RunShape shape) {
-        var driver = new RunDriver(new Run(request, shape, topology, members, effects, now));
+    private RunDriver begin(RunRequest request, Lookout lookout, RunShape shape) {
+        var driver = new RunDriver(new Run(request, shape, topology, members, effects, now), lookout);
         pending.remove(request.name());
         runs.put(request.name(), driver);
         return driver;
@@ -408,6 +416,9 @@ public final class Scheduler {
                 Pending waiting = pending.get(inRun.run());
                 if (driver != null && !driver.run.over) {
                     driver.reported(member, inRun);
+                } else if (report instanceof Report.Stored stored) {
+                    going().forEach(other -> other.storedElsewhere(stored.stage().name()));
+                    pending.values().forEach(other -> other.lookout.lookAgain(now));
                 } else if (waiting != null && report instanceof Report.Shape shape) {
                     waiting.shape = shape.shape();
                     takeOverTogether();

@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import reckon.protocol.NamedStage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +67,14 @@ final class StageState {
     /** A task has made millions of rows for itself. */
     boolean multiplies;
 
+    /** Null if its tasks may not be stored, and until the store has been looked at. */
+    @Nullable
+    NamedStage named;
+
+    /* What this leader has had the workers store of it. */
+    int storedTasks;
+    long storedBytes;
+
     StageState(Stage stage, StageShape shape) {
         this.id = stage.id();
         this.stage = stage;
@@ -90,6 +99,11 @@ final class StageState {
     /** Finished tasks whose output was lost and is needed. */
     int redoing() {
         return wanted - (tasks.size() - finished) - storing;
+    }
+
+    /** The finished tasks that stored work has spared. */
+    int reused() {
+        return (int) tasks.stream().filter(task -> task.finished != null && task.origin != null).count();
     }
 
     boolean isReadable() {

@@ -1,5 +1,7 @@
 package reckon.schedule;
 
+import reckon.protocol.Result;
+import java.util.Objects;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class Tallies {
 
     Tallies(Run run) {
         this.run = run;
-        this.inherited = new Tally(run.name, 0, new long[0], 0, 0, 0);
+        this.inherited = new Tally(run.name, 0, new long[0], new long[0], 0, 0, 0);
         this.left = inherited;
     }
 
@@ -55,6 +57,25 @@ final class Tallies {
         }
     }
 
+    /** All workers may be lost with the leader. */
+    void keepIn(StoredWork work) {
+        if (!run.live.isEmpty()) {
+            work.keep(count(run.members.nextAttemptId(), false));
+        }
+    }
+
+    /** Of the time that the totals have from earlier leaders, what went into a stored attempt that has spared this one a task. */
+    long sparedMillis(Task.Origin origin) {
+        Result result = origin.result();
+        if (!origin.run().equals(run.name)
+                || result.attempt() >= inherited.number()
+                || run.attempts.containsKey(result.attempt())) {
+            return 0;
+        }
+        int place = Arrays.binarySearch(inherited.live(), result.attempt());
+        return place < 0 ? result.millis() : inherited.liveMillis()[place];
+    }
+
     /** For the next execution to count on from. */
     Tally closing() {
         return count(run.members.nextAttemptId(), true);
@@ -73,6 +94,13 @@ final class Tallies {
         int attempts = inherited.attempts();
         long taskMillis = inherited.taskMillis();
         long speculativeMillis = inherited.speculativeMillis();
+        for (int place = 0; place < inherited.live().length; place++) {
+            if (inherited.liveMillis()[place] > 0 && !run.attempts.containsKey(inherited.live()[place])) {
+                // It was lost with its worker and its leader.
+                attempts++;
+                taskMillis += inherited.liveMillis()[place];
+            }
+        }
         for (Attempt attempt : run.attempts.values()) {
             if (attempt.startedMillis >= 0 && !isInherited(attempt) && (withLive || !attempt.isLive())) {
                 long millis = attempt.workedMillis(run.now);
@@ -86,7 +114,10 @@ final class Tallies {
                 .mapToLong(attempt -> attempt.id)
                 .sorted()
                 .toArray();
-        return new Tally(run.name, number, live, attempts, taskMillis, speculativeMillis);
+        long[] liveMillis = Arrays.stream(live)
+                .map(id -> withLive ? 0 : Objects.requireNonNull(run.attempts.get(id)).workedMillis(run.now))
+                .toArray();
+        return new Tally(run.name, number, live, liveMillis, attempts, taskMillis, speculativeMillis);
     }
 
     private boolean isInherited(Attempt attempt) {

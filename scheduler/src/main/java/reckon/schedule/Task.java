@@ -1,5 +1,7 @@
 package reckon.schedule;
 
+import reckon.protocol.Order;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +17,9 @@ final class Task {
     record Holder(Member member, long attempt, boolean whole) {}
 
     record Waiter(Attempt attempt, int edge) {}
+
+    /** @param run the name of the execution that made it */
+    record Origin(String run, Result result) {}
 
     final StageState stage;
     final int index;
@@ -80,6 +85,24 @@ final class Task {
     /** Workers whose own disk or input has failed it. */
     final List<Member> unfit = new ArrayList<>(0);
 
+    /** Where its blocks are stored. Its next attempt fetches them, and needs no input. */
+    Order.@Nullable Restore stored;
+
+    /** The stored attempt that was found before the task had finished, unless one has computed it since. */
+    @Nullable
+    Origin origin;
+
+    /** Its result is stored, or on its way. */
+    boolean isRecorded;
+
+    boolean isUploading;
+
+    /** Its holder had freed some blocks when it was asked to store them. */
+    boolean lacksBlocks;
+
+    /** It is not restored again from what a look at the store finds. */
+    boolean restoreFailed;
+
     Task(StageState stage, int index, @Nullable List<String> machines) {
         this.stage = stage;
         this.index = index;
@@ -101,6 +124,14 @@ final class Task {
 
     Member owner() {
         return Objects.requireNonNull(queuedAt);
+    }
+
+    Optional<Holder> wholeHolder() {
+        return holders.stream().filter(Holder::whole).findFirst();
+    }
+
+    boolean canBeStored() {
+        return finished != null && !lacksBlocks && hasWholeHolder();
     }
 
     boolean hasWholeHolder() {

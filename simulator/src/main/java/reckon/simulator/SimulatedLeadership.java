@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,6 +63,10 @@ final class SimulatedLeadership implements Host<SimulatedRun> {
                     run.findBetter(change);
                     director.reviewPlans();
                 });
+    }
+
+    StoredWork storedWork(String run) {
+        return simulation.storesWork ? simulation.shelf.of(run, this) : StoredWork.NONE;
     }
 
     void later(Runnable work) {

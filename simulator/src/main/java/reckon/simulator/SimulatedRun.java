@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,6 +50,11 @@ final class SimulatedRun implements HostedRun, HostedRun.Review {
     @Override
     public RunSettings settings() {
         return new RunSettings(run.id(), "", "", "UTC", execution.series(), execution.number());
+    }
+
+    @Override
+    public StoredWork storedWork() {
+        return leadership.storedWork(run.id() + "." + execution.number());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import reckon.exchange.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -150,6 +151,40 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     @Override
     public void execute(Job job) {
+        job.restore().ifPresentOrElse(stored -> restore(job, stored), () -> compute(job));
+    }
+
+    private void restore(Job job, Order.Restore stored) {
+        SimulatedShelf shelf = simulation.shelf;
+        long startMillis = events.millis();
+        SimulatedShelf.Entry entry = shelf.get(stored, job.task()).orElse(null);
+        double seconds = shelf.latencySeconds.getAsDouble()
+                + (entry == null ? 0 : SimulatedShelf.bytesOf(entry.parts()) / SimulatedShelf.BYTES_A_SECOND);
+        long untilMicros = events.micros() + Events.micros(seconds);
+        after(0, () -> proceed(job, untilMicros, () -> {
+            if (entry == null || machine.diskFull) {
+                core.failed(job, Kind.TRANSIENT, "It is not on the shelf", events.millis());
+                return;
+            }
+            entry.parts().forEach(part -> job.addStored(part.output(), part.partition(), store.put(part.content())));
+            shelf.restoredTasks++;
+            TaskReport report = job.restoredAs(shelf.witnessedIn(job.run(), entry.task().result()));
+            core.finished(job, report, events.millis() - startMillis, events.millis());
+        }));
+    }
+
+    @Override
+    public void store(Checkpoint checkpoint) {
+        long bytes = checkpoint.tasks().stream()
+                .flatMap(task -> task.parts().stream())
+                .mapToLong(part -> part.page().bytes())
+                .sum();
+        double seconds = simulation.shelf.latencySeconds.getAsDouble() + bytes / SimulatedShelf.BYTES_A_SECOND;
+        after(seconds, () -> core.stored(
+                checkpoint, simulation.shelf.put(checkpoint), Math.round(1000 * seconds), events.millis()));
+    }
+
+    private void compute(Job job) {
         Submission run = simulation.submissionOf(RunRequest.runIdOf(job.run()));
         TaskModel tasks = run.tasksOf(job.run());
         var copies = new SimulatedCopies(tasks.plan, machine);

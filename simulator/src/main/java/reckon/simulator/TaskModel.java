@@ -1,5 +1,11 @@
 package reckon.simulator;
 
+import reckon.protocol.NamedStage;
+import reckon.plan.Source;
+import reckon.plan.Lists;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +51,7 @@ final class TaskModel {
     private final boolean[] choices;
     final String series;
     private final boolean drawsNumbers;
+ private boolean isBlind;
 
     TaskModel(StagePlan plan, boolean drawsNumbers, String series) {
         this.series = series;
@@ -58,6 +65,48 @@ final class TaskModel {
     /** Plants a fault: the stage makes a choice that its plan does not declare. */
     void makeAttemptsDiffer(int stage) {
         choices[stage] = true;
+    }
+
+    /** The stages that may be stored, by the rules of the real names. */
+    List<NamedStage> names(String runId, boolean afterChoices) {
+        List<NamedStage> named = new ArrayList<>();
+        Map<Integer, String> names = new HashMap<>();
+        for (Stage stage : plan.stages()) {
+            int id = stage.id();
+            List<Integer> inputs = inputs(id).stream().sorted(Comparator.comparingInt(this::label)).toList();
+            List<Integer> outputs = shape.stages().get(id).outputs();
+            boolean isChoice = plan.makesChoice(id);
+            boolean numbers = drawsNumbers && id + 1 == plan.stages().size();
+            if (numbers
+                    || (isChoice && !afterChoices)
+                    || !inputs.stream().allMatch(edge -> names.containsKey(shape.edges().get(edge).producer()))) {
+                continue;
+            }
+            List<Source.PinnedFile> files =
+                    stage.source().isPresent() ? plan.sources().get(stage.source().getAsInt()).files() : List.of();
+            String parts = List.of(
+                            stage.name(),
+                            stage.tasks(),
+                            files,
+                            files.stream().anyMatch(file -> !file.holders().isEmpty()) ? runId : "",
+                            Lists.map(inputs, edge -> names.get(shape.edges().get(edge).producer()) + label(edge)),
+                            Lists.map(folds(id), fold -> fold.stream().map(this::label).sorted().toList()),
+                            Lists.map(
+                                    Lists.map(outputs, plan.edges()::get),
+                                    edge -> List.of(edge.routing(), edge.partitions(), edge.bytes())))
+                    .toString();
+            String name = UUID.nameUUIDFromBytes(parts.getBytes(StandardCharsets.UTF_8)).toString();
+            names.put(id, name);
+            if (!isChoice && !writes(id)) {
+                named.add(new NamedStage(id, name, inputs, outputs, stage.source().orElse(0)));
+            }
+        }
+        return named;
+    }
+
+    /** Plants a fault: the digests of what tasks send do not tell one value from another. */
+    void blindDigests() {
+        isBlind = true;
     }
 
     boolean isChoice(int stage) {
@@ -150,7 +199,7 @@ final class TaskModel {
                     bytes += content.bytes();
                 }
             }
-            sent.add(new TaskReport.Sent(edge, rows, bytes, value));
+            sent.add(new TaskReport.Sent(edge, rows, bytes, isBlind ? 0 : value));
         }
         var file = new TaskReport.OutputFile("t", Long.toString(job.attempt()), value, lastNumber);
         // Every scan task reads one row.

@@ -31,6 +31,7 @@ final class RandomNight {
     private final SplittableRandom outages;
     private final long seed;
     private @Nullable RandomStore store;
+ private @Nullable RandomShelf shelf;
     private @Nullable SplittableRandom turns;
     private @Nullable SplittableRandom revisions;
     private int destroyed;
@@ -124,6 +125,13 @@ final class RandomNight {
         return this;
     }
 
+    /** Adds {@link RandomShelf}, and an edited plan some time after each of half of the runs. */
+    RandomNight withStoredWork() {
+        shelf = new RandomShelf(seed, simulation, faults);
+        shelf.strikeWithin(STORM_SECONDS, LONGEST_FAULT_SECONDS);
+        return this;
+    }
+
     /** Each run is revised up to five times, at any moment. That too has numbers of its own. */
     RandomNight withRevisions() {
         revisions = new SplittableRandom(31 * seed + 7);
@@ -179,9 +187,12 @@ final class RandomNight {
                 simulation.events.millis() + (long) (1000 * (STORM_SECONDS + LONGEST_FAULT_SECONDS));
         simulation.rejectedShare = random.nextBoolean() ? 0 : 0.2;
         for (int run = random.nextInt(1, 4); run > 0; run--) {
-            StagePlan plan = plan();
+            StagePlan plan = shelf == null ? plan() : shelf.heavier(plan());
             boolean drawsNumbers = random.nextBoolean();
             simulation.events.after(random.nextDouble(3), () -> submit(plan, drawsNumbers));
+            if (shelf != null) {
+                shelf.editWithin(STORM_SECONDS + LONGEST_FAULT_SECONDS, plan, edited -> submit(edited, drawsNumbers));
+            }
             if (turns != null && turns.nextBoolean()) {
                 simulation.events.after(turns.nextDouble(STORM_SECONDS), () -> submit(plan, true));
             }
@@ -216,7 +227,7 @@ final class RandomNight {
 
     /** Of the causes for which a run may fail, no fault here lasts long enough for any but these. */
     private boolean isExcused(String failure) {
-        return failure.endsWith("after 5 failures: hiccup")
+        return failure.endsWith("after 5 failures: hiccup") || failure.endsWith(RandomShelf.BAD_ROW)
                 || (store != null
                         && (failure.contains("not in the warehouse's staging")
                                 || failure.contains("A staged file is gone"))

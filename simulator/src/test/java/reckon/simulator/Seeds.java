@@ -10,6 +10,7 @@ import reckon.protocol.Topology;
 /**
  * Runs the random nights from one seed up to another, in a topology if one is named, and prints what went wrong and why
  * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming}, the outages and {@link RandomStore}.
+ * With "stored", they add {@link RandomShelf}.
  */
 final class Seeds {
     private Seeds() {}
@@ -24,13 +25,12 @@ final class Seeds {
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        RandomNight night = (streams
-                                        ? RandomNight.ofOutages(seed, topology)
-                                                .withFaultyStore()
-                                                .withTurns()
-                                                .withLateCopies()
-                                        : new RandomNight(seed, topology, false))
-                                .run();
+                        RandomNight night = streams
+                                ? RandomNight.ofOutages(seed, topology).withFaultyStore().withTurns().withLateCopies()
+                                : new RandomNight(seed, topology, false);
+                        (List.of(arguments).contains("stored") ? night.withStoredWork() : night).run();
+                        counts.merge("MB in checkpoints", night.simulation.shelf.storedBytes >> 20, Long::sum);
+                        counts.merge("tasks restored", (long) night.simulation.shelf.restoredTasks, Long::sum);
                         counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
                         counts.merge("preemptions", (long) night.simulation.promises.preemptions.size(), Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);

@@ -1,5 +1,6 @@
 package reckon.coordinator.running;
 
+import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -72,6 +73,11 @@ final class LiveRun implements HostedRun {
     @Override
     public RunSettings settings() {
         return active.settings();
+    }
+
+    @Override
+    public StoredWork storedWork() {
+        return StoredWork.NONE;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package reckon.schedule.direct;
 
+import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,6 +30,8 @@ public interface HostedRun {
     StagePlan stages();
 
     RunSettings settings();
+
+    StoredWork storedWork();
 
     /** Empty if the plan cannot change. */
     Optional<Review> review();

@@ -1,0 +1,193 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import reckon.plan.Lists;
+import reckon.protocol.NamedStage;
+import reckon.protocol.Order;
+import reckon.protocol.Report;
+import reckon.protocol.Result;
+import reckon.schedule.policy.CheckpointPrice;
+import reckon.schedule.policy.CheckpointPrice.Occasion;
+
+/**
+ * Has the workers store the blocks of a run's {@link Cut}, and stores the results of the stages before it, which then need not
+ * run again. No task waits for any of this.
+ */
+final class Checkpoints {
+    private static final long TURN_MILLIS = 100;
+    private static final int TASKS_A_MILLISECOND = 50;
+
+    /** Between the uploads of one worker, and between those of the leader, so that bundles are few. */
+    private static final long PAUSE_MILLIS = 1_000;
+
+    private static final long PAUSE_AFTER_FAILURE_MILLIS = 5_000;
+
+    /** By then the order or its answer was lost. */
+    private static final long ANSWER_MILLIS = 60_000;
+
+    /** What a run that has ended may still ask of each worker. */
+    private static final long LAST_UPLOADS_MILLIS = 10_000;
+
+    private record Upload(List<Task> tasks, long sinceMillis) {}
+
+    private final Run run;
+    private final StoredWork work;
+    private final Pace pace = new Pace(TASKS_A_MILLISECOND);
+    private final int tasks;
+    private final long begunMillis;
+    private final Map<Member, Upload> uploads = new LinkedHashMap<>();
+    private final Map<Member, Long> restsUntilMillis = new HashMap<>();
+    private long nextResultsMillis;
+    private long nextTallyMillis;
+
+    Checkpoints(Run run, StoredWork work) {
+        this.run = run;
+        this.work = work;
+        tasks = run.stages.stream().mapToInt(stage -> stage.tasks.size()).sum();
+        begunMillis = run.now;
+    }
+
+    void tick() {
+        long elapsedMillis = run.now - begunMillis;
+        if (elapsedMillis < CheckpointPrice.LEAST_RUN_MILLIS
+                || !pace.takeTurn(tasks + (int) TURN_MILLIS * TASKS_A_MILLISECOND, run.now)) {
+            return;
+        }
+        if (run.now >= nextTallyMillis) {
+            nextTallyMillis = run.now + Math.max(CheckpointPrice.LEAST_RUN_MILLIS, elapsedMillis / 20);
+            run.tallies.keepIn(work);
+        }
+        if (!hasNames()) {
+            return;
+        }
+        List.copyOf(uploads.keySet()).stream()
+                .filter(member -> run.now - Objects.requireNonNull(uploads.get(member)).sinceMillis() > ANSWER_MILLIS)
+                .forEach(this::forget);
+        var cut = new Cut(run, Occasion.RUNNING);
+        List<StageState> chosen = cut.stages();
+        for (StageState stage : chosen) {
+            // One task that is missing would need all of the stage's input.
+            boolean isLastCall = stage.isComplete();
+            unstored(stage).forEach((member, held) -> {
+                if (!uploads.containsKey(member)
+                        && run.now >= restsUntilMillis.getOrDefault(member, Long.MIN_VALUE)
+                        && (isLastCall
+                                || CheckpointPrice.isWorthARequest(
+                                        cut.behindMillis(stage, held.size()), Occasion.RUNNING))) {
+                    uploads.put(member, new Upload(held, run.now));
+                    ask(member, held);
+                }
+            });
+        }
+        if (run.now >= nextResultsMillis && keepResults(cut.upTo(chosen))) {
+            nextResultsMillis = run.now + PAUSE_MILLIS;
+        }
+    }
+
+    private boolean hasNames() {
+        return run.stages.stream().anyMatch(stage -> stage.named != null);
+    }
+
+    /** The run ends unfinished. Its workers have these orders before they hear of that. */
+    void salvage() {
+        if (!hasNames() || run.tallies.total().taskMillis() < CheckpointPrice.LEAST_RUN_MILLIS) {
+            return;
+        }
+        var cut = new Cut(run, Occasion.ENDING);
+        List<StageState> chosen = cut.stages();
+        Map<Member, Double> spentMillis = new HashMap<>();
+        for (StageState stage : chosen) {
+            unstored(stage).forEach((member, held) -> {
+                long bytes = held.stream()
+                        .mapToLong(task -> Adoption.bytesOf(Digests.resultOf(task)))
+                        .sum();
+                double millis = spentMillis.getOrDefault(member, 0.0) + run.checkpointPrice.millis(bytes);
+                if (millis <= LAST_UPLOADS_MILLIS) {
+                    spentMillis.put(member, millis);
+                    ask(member, held);
+                }
+            });
+        }
+        keepResults(cut.upTo(chosen));
+    }
+
+    /** By their holders. */
+    private Map<Member, List<Task>> unstored(StageState stage) {
+        Map<Member, List<Task>> byHolder = new LinkedHashMap<>();
+        for (Task task : stage.tasks) {
+            if (task.stored == null && !task.isUploading && task.canBeStored()) {
+                Member holder = task.wholeHolder().orElseThrow().member();
+                if (holder.takesOrders()) {
+                    byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(task);
+                }
+            }
+        }
+        return byHolder;
+    }
+
+    private void ask(Member member, List<Task> held) {
+        held.forEach(task -> task.isUploading = true);
+        long[] attempts = held.stream()
+                .mapToLong(task -> task.wholeHolder().orElseThrow().attempt())
+                .toArray();
+        run.members.send(
+                member, new Order.Store(run.name, Objects.requireNonNull(held.getFirst().stage.named), attempts));
+    }
+
+    /** Returns whether there were any that the store lacks. */
+    private boolean keepResults(List<StageState> stages) {
+        boolean hasKept = false;
+        for (StageState stage : stages) {
+            NamedStage named = Objects.requireNonNull(stage.named);
+            List<Result> results = new ArrayList<>();
+            for (Task task : stage.tasks) {
+                // A worker stores the result with the blocks.
+                boolean isLeftToItsWorker = task.isUploading || task.stored != null;
+                if (task.finished != null && !task.isRecorded && !isLeftToItsWorker) {
+                    task.isRecorded = true;
+                    results.add(task.finished);
+                }
+            }
+            if (!results.isEmpty()) {
+                hasKept = true;
+                work.keep(named, Lists.map(results, named::withoutIds));
+            }
+        }
+        return hasKept;
+    }
+
+    void stored(Member member, Report.Stored report) {
+        Upload upload = uploads.get(member);
+        StageState stage = run.stages.get(report.stage().id());
+        String place = report.place();
+        if (place != null) {
+            run.checkpointPrice.uploaded(report.bytes(), report.millis());
+            stage.storedBytes += report.bytes();
+            stage.storedTasks += report.tasks().length;
+            run.hasStoredWork = true;
+            for (int index : report.tasks()) {
+                stage.tasks.get(index).stored = new Order.Restore(report.stage(), place);
+            }
+        }
+        if (upload != null && upload.tasks().getFirst().stage.equals(stage)) {
+            boolean hasFailed = place == null && report.tasks().length > 0;
+            upload.tasks().forEach(task -> task.lacksBlocks = !hasFailed && task.stored == null);
+            restsUntilMillis.put(
+                    member, hasFailed ? run.now + PAUSE_AFTER_FAILURE_MILLIS : upload.sinceMillis() + PAUSE_MILLIS);
+            forget(member);
+        }
+    }
+
+    /** No answer is to be expected from the worker. */
+    void forget(Member member) {
+        Upload upload = uploads.remove(member);
+        if (upload != null) {
+            upload.tasks().forEach(task -> task.isUploading = false);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import reckon.plan.Lists;
+import reckon.schedule.policy.CheckpointPrice;
+import reckon.schedule.policy.CheckpointPrice.Occasion;
+
+/**
+ * The stages whose blocks are worth storing at one moment, priced from their finished tasks. Behind a stage is its own work and
+ * that of all before it, back to the input or to a stage that is stored.
+ */
+final class Cut {
+    private final Run run;
+    private final boolean[] isWorthIt;
+    private final double[] behindMillis;
+
+    /** It takes time in proportion to the tasks. */
+    Cut(Run run, Occasion occasion) {
+        this.run = run;
+        int count = run.stages.size();
+        isWorthIt = new boolean[count];
+        behindMillis = new double[count];
+        double slots = run.members.alive().stream()
+                .mapToInt(member -> member.info.slots())
+                .average()
+                .orElse(1);
+        double[] againMillis = new double[count];
+        BitSet[] runsAgain = new BitSet[count];
+        for (StageState stage : run.stages) {
+            var before = new BitSet();
+            stage.shape.inputs().forEach(edge -> before.or(runsAgain[run.producerOf(edge).id]));
+            long bytes = stage.shape.outputs().stream()
+                    .mapToLong(edge -> run.edgeBytes[edge])
+                    .sum();
+            double ownMillis = stage.tasks.stream().mapToDouble(this::againMillis).sum();
+            double beforeMillis = before.stream().mapToDouble(id -> againMillis[id]).sum();
+            behindMillis[stage.id] = ownMillis + beforeMillis * stage.finished / Math.max(1, stage.tasks.size());
+            isWorthIt[stage.id] = mayBeStored(stage)
+                    && CheckpointPrice.isWorthARequest(behindMillis[stage.id], occasion)
+                    && run.checkpointPrice.isWorthItsBytes(behindMillis[stage.id], bytes, slots, occasion);
+            boolean isStored = stage.tasks.stream().allMatch(task -> task.stored != null)
+                    || (isWorthIt[stage.id] && occasion == Occasion.RUNNING);
+            againMillis[stage.id] = isStored ? run.checkpointPrice.transferMillis(bytes) : ownMillis;
+            runsAgain[stage.id] = isStored ? new BitSet() : before;
+            runsAgain[stage.id].set(stage.id);
+        }
+    }
+
+    private double againMillis(Task task) {
+        if (task.finished == null) {
+            return 0;
+        }
+        return (double) (task.origin == null ? task.finished : task.origin.result()).millis();
+    }
+
+    /** A streamed edge has forgotten its blocks. */
+    private boolean mayBeStored(StageState stage) {
+        return stage.named != null
+                && stage.shape.outputs().stream().noneMatch(edge -> run.edge(edge).forgets());
+    }
+
+    /** Those that are worth it, and that a run which began now would read. The latest come first. */
+    List<StageState> stages() {
+        boolean[] wouldCompute = new boolean[run.stages.size()];
+        List<StageState> chosen = new ArrayList<>();
+        for (StageState stage : run.stages.reversed()) {
+            boolean isOfUse = stage.shape.outputs().isEmpty()
+                    || stage.shape.outputs().stream()
+                            .flatMap(edge -> run.edge(edge).consumers().stream())
+                            .anyMatch(consumer -> wouldCompute[consumer]);
+            boolean isChosen = isOfUse && isWorthIt[stage.id];
+            if (isChosen) {
+                chosen.add(stage);
+            }
+            boolean isCovered = stage.tasks.stream()
+                    .allMatch(task -> task.stored != null || (isChosen && task.canBeStored()));
+            wouldCompute[stage.id] = stage.named == null || !stage.isComplete() || (isOfUse && !isCovered);
+        }
+        return chosen;
+    }
+
+    /** What storing so many of the stage's finished tasks would spare. */
+    double behindMillis(StageState stage, int tasks) {
+        return behindMillis[stage.id] * tasks / Math.max(1, stage.finished);
+    }
+
+    /** These stages and all before them, as far as they have names. */
+    List<StageState> upTo(List<StageState> last) {
+        var marked = new BitSet();
+        last.forEach(stage -> marked.set(stage.id));
+        for (StageState stage : run.stages.reversed()) {
+            if (marked.get(stage.id)) {
+                stage.shape.inputs().forEach(edge -> marked.set(run.producerOf(edge).id));
+            }
+        }
+        return Lists.filter(run.stages, stage -> marked.get(stage.id) && stage.named != null);
+    }
+}

@@ -1,0 +1,61 @@
+package reckon.schedule;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Asks what is stored of one execution, which goes on meanwhile. A run that is over in a moment never asks. */
+final class Lookout {
+    private static final long FIRST_LOOK_MILLIS = 250;
+
+    /** The reports of several workers share a look. */
+    private static final long NEXT_LOOK_MILLIS = 100;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final StoredWork work;
+    private long dueMillis;
+    private boolean isLooking;
+    private StoredWork.@Nullable Found found;
+
+    Lookout(StoredWork work, long now) {
+        this.work = work;
+        this.dueMillis = now + FIRST_LOOK_MILLIS;
+    }
+
+    StoredWork work() {
+        return work;
+    }
+
+    /** For a run that has to wait anyway. */
+    void lookNow(long now) {
+        dueMillis = now;
+        tick(now);
+    }
+
+    /** More has been stored. */
+    void lookAgain(long now) {
+        dueMillis = Math.min(dueMillis, now + NEXT_LOOK_MILLIS);
+    }
+
+    void tick(long now) {
+        if (now >= dueMillis && !isLooking) {
+            dueMillis = NEVER;
+            isLooking = true;
+            work.find(answer -> {
+                isLooking = false;
+                found = answer;
+            });
+        }
+    }
+
+    boolean isLooking() {
+        return isLooking || found != null;
+    }
+
+    /** Each answer is given once. */
+    Optional<StoredWork.Found> take() {
+        Optional<StoredWork.Found> answer = Optional.ofNullable(found);
+        found = null;
+        return answer;
+    }
+}

@@ -1,0 +1,46 @@
+package reckon.schedule;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reckon.protocol.NamedStage;
+import reckon.protocol.Order;
+import reckon.protocol.Result;
+
+/** What the store has of one execution's stages, by whichever run it was made. Nothing here blocks, and any request may come to nothing. */
+public interface StoredWork {
+    /** For a run that neither uses nor stores any. */
+    StoredWork NONE = new StoredWork() {
+        @Override
+        public void find(Consumer<Found> then) {}
+
+        @Override
+        public void keep(NamedStage stage, List<Result> results) {}
+
+        @Override
+        public void keep(Order.Tally tally) {}
+    };
+
+    /**
+     * @param result {@link NamedStage#withoutIds without ids}
+     * @param run the name of the execution that made it
+     * @param place of its blocks; null if only the result is stored
+     */
+    record Task(Result result, String run, @Nullable String place) {}
+
+    record Stage(NamedStage stage, List<Task> tasks) {}
+
+    /**
+     * @param stages all that may be stored
+     * @param tally the latest that this execution has stored
+     */
+    record Found(List<Stage> stages, Order.@Nullable Tally tally) {}
+
+    /** The answer is given later, on the scheduler's thread. */
+    void find(Consumer<Found> then);
+
+    /** @param results {@link NamedStage#withoutIds without ids} */
+    void keep(NamedStage stage, List<Result> results);
+
+    void keep(Order.Tally tally);
+}
