@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.exchange.Checkpoint;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -23,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.exchange.Checkpoint;
 import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
 import reckon.exchange.Page;

@@ -1,6 +1,5 @@
 package reckon.exchange;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.FileRead;
 import reckon.plan.Fold;
 import reckon.plan.TaskReport;
@@ -176,17 +176,21 @@ public final class Job {
     Output complete(TaskReport report, long millis) {
         List<Integer> edges = shape.stages().get(stage()).outputs();
         var output = new Output(shape);
-        List<Result.Peak> peaks = restored != null ? restored.peaks() : edges.stream().flatMap(edge -> peakOf(edge).stream()).toList();
+        List<Result.Peak> peaks = restored != null
+                ? restored.peaks()
+                : edges.stream().flatMap(edge -> peakOf(edge).stream()).toList();
         long[] made = new long[edges.size()];
         for (int index = 0; index < made.length; index++) {
             made[index] = restored != null ? restored.made()[index] : digestOf(edges.get(index), report);
             addBlocks(edges.get(index), made[index], output);
         }
-        long[] seen = restored != null ? restored.seen() : assign.inputs().stream()
-                .mapToLong(input -> blocks(input.edge()).stream()
-                        .mapToLong(block -> Result.term(block.producer, block.digest))
-                        .sum())
-                .toArray();
+        long[] seen = restored != null
+                ? restored.seen()
+                : assign.inputs().stream()
+                        .mapToLong(input -> blocks(input.edge()).stream()
+                                .mapToLong(block -> Result.term(block.producer, block.digest))
+                                .sum())
+                        .toArray();
         boolean forgets = assign.push()
                 && edges.stream().anyMatch(edge -> shape.edges().get(edge).forgets());
         output.result =

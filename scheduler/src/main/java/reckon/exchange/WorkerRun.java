@@ -322,7 +322,13 @@ final class WorkerRun {
         for (Gathering attempt : attempts.values()) {
             if (attempt.job == null || !attempt.job.isCancelled()) {
                 Order.Assign assign = attempt.assign;
-                active.add(new Report.Active(assign.attempt(), assign.stage(), assign.task(), attempt.started, null, assign.restore() != null));
+                active.add(new Report.Active(
+                        assign.attempt(),
+                        assign.stage(),
+                        assign.task(),
+                        attempt.started,
+                        null,
+                        assign.restore() != null));
             }
         }
         storing.values().stream()

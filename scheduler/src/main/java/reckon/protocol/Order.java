@@ -83,8 +83,18 @@ public sealed interface Order {
             int priority,
             boolean push,
             List<Input> inputs,
-            @Nullable List<FileRead> voucher, @Nullable Restore restore) implements InRun {
-        public Assign(String run, long attempt, int stage, int task, int priority, boolean push, List<Input> inputs, @Nullable List<FileRead> voucher) {
+            @Nullable List<FileRead> voucher,
+            @Nullable Restore restore)
+            implements InRun {
+        public Assign(
+                String run,
+                long attempt,
+                int stage,
+                int task,
+                int priority,
+                boolean push,
+                List<Input> inputs,
+                @Nullable List<FileRead> voucher) {
             this(run, attempt, stage, task, priority, push, inputs, voucher, null);
         }
     }
@@ -150,10 +160,21 @@ public sealed interface Order {
      *
      * @param number above the id of every attempt so far, and below all later ones
      * @param live in ascending order, the attempts that it does not count yet
-     * @param liveMillis for how long each of those has worked
+     * @param liveMillis for how long each of those has worked, in a tally that is stored
      */
-    record Tally(String run, long number, long[] live, long[] liveMillis, int attempts, long taskMillis, long speculativeMillis)
-            implements InRun {}
+    record Tally(
+            String run,
+            long number,
+            long[] live,
+            long[] liveMillis,
+            int attempts,
+            long taskMillis,
+            long speculativeMillis)
+            implements InRun {
+        public Tally withLiveMillis(long[] millis) {
+            return new Tally(run, number, live, millis, attempts, taskMillis, speculativeMillis);
+        }
+    }
 
     /** Other workers' finished attempts, of which the next leader is to be told. */
     record Remember(String run, List<Result> results) implements InRun {}

@@ -37,7 +37,8 @@ public sealed interface Report {
             int stage,
             int task,
             boolean started,
-            @Nullable Storing storing, boolean restores) {
+            @Nullable Storing storing,
+            boolean restores) {
         public Active(long attempt, int stage, int task, boolean started, @Nullable Storing storing) {
             this(attempt, stage, task, started, storing, false);
         }
@@ -126,7 +127,13 @@ public sealed interface Report {
      * @param tasks those of which the worker still had all blocks
      * @param place null if they were not stored
      */
-    record Stored(String run, NamedStage stage, int[] tasks, @Nullable String place, long bytes, long millis) implements InRun {}
+    record Stored(
+            String run,
+            NamedStage stage,
+            int[] tasks,
+            @Nullable String place,
+            long bytes,
+            long millis) implements InRun {}
 
     /** Blocks that arrived could not be stored, or synced. */
     record DiskFull(String run, String cause) implements InRun {}

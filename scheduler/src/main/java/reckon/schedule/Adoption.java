@@ -39,7 +39,8 @@ final class Adoption {
         for (StoredWork.Stage stage : found.stages()) {
             StageState state = run.stages.get(stage.stage().id());
             state.named = stage.stage();
-            stage.tasks().forEach(each -> stored.put(state.tasks.get(each.result().task()), each));
+            stage.tasks()
+                    .forEach(each -> stored.put(state.tasks.get(each.result().task()), each));
         }
         if (stored.isEmpty()) {
             return;

@@ -55,7 +55,9 @@ final class Balancer {
             }
             if (isWorthMoving(attempt)) {
                 move(attempt);
-            } else if (!attempt.restores && attempt.equals(attempt.task.live.getLast()) && !Retries.isTooLarge(attempt.task.shortages)) {
+            } else if (!attempt.restores
+                    && attempt.equals(attempt.task.live.getLast())
+                    && !Retries.isTooLarge(attempt.task.shortages)) {
                 List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
                 if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
                         && speculation.hasRoom(live.getLast(), copies)

@@ -66,7 +66,8 @@ final class Checkpoints {
             return;
         }
         List.copyOf(uploads.keySet()).stream()
-                .filter(member -> run.now - Objects.requireNonNull(uploads.get(member)).sinceMillis() > ANSWER_MILLIS)
+                .filter(member ->
+                        run.now - Objects.requireNonNull(uploads.get(member)).sinceMillis() > ANSWER_MILLIS)
                 .forEach(this::forget);
         var cut = new Cut(run, Occasion.RUNNING);
         List<StageState> chosen = cut.stages();

@@ -34,8 +34,10 @@ final class Cut {
             long bytes = stage.shape.outputs().stream()
                     .mapToLong(edge -> run.edgeBytes[edge])
                     .sum();
-            double ownMillis = stage.tasks.stream().mapToDouble(this::againMillis).sum();
-            double beforeMillis = before.stream().mapToDouble(id -> againMillis[id]).sum();
+            double ownMillis =
+                    stage.tasks.stream().mapToDouble(this::againMillis).sum();
+            double beforeMillis =
+                    before.stream().mapToDouble(id -> againMillis[id]).sum();
             behindMillis[stage.id] = ownMillis + beforeMillis * stage.finished / Math.max(1, stage.tasks.size());
             isWorthIt[stage.id] = mayBeStored(stage)
                     && CheckpointPrice.isWorthARequest(behindMillis[stage.id], occasion)
@@ -58,7 +60,8 @@ final class Cut {
     /** A streamed edge has forgotten its blocks. */
     private boolean mayBeStored(StageState stage) {
         return stage.named != null
-                && stage.shape.outputs().stream().noneMatch(edge -> run.edge(edge).forgets());
+                && stage.shape.outputs().stream()
+                        .noneMatch(edge -> run.edge(edge).forgets());
     }
 
     /** Those that are worth it, and that a run which began now would read. The latest come first. */
@@ -74,8 +77,8 @@ final class Cut {
             if (isChosen) {
                 chosen.add(stage);
             }
-            boolean isCovered = stage.tasks.stream()
-                    .allMatch(task -> task.stored != null || (isChosen && task.canBeStored()));
+            boolean isCovered =
+                    stage.tasks.stream().allMatch(task -> task.stored != null || (isChosen && task.canBeStored()));
             wouldCompute[stage.id] = stage.named == null || !stage.isComplete() || (isOfUse && !isCovered);
         }
         return chosen;

@@ -79,7 +79,8 @@ final class Legacy {
     }
 
     RunRequest agreedIn(RunRequest next) {
-        return new RunRequest(next.plan(), next.settings(), choices, next.hasDeadline(), next.priority(), next.stored());
+        return new RunRequest(
+                next.plan(), next.settings(), choices, next.hasDeadline(), next.priority(), next.stored());
     }
 
     Renumbering idsIn(Run next) {

@@ -152,7 +152,8 @@ final class Lineage {
         }
         task.stage.lost.add(task);
         task.stage.hasLostOutput = true;
-        if (forwardConsumers(task).stream().anyMatch(consumer -> consumer.wanted && consumer.stored == null && !isRunning(consumer))) {
+        if (forwardConsumers(task).stream()
+                .anyMatch(consumer -> consumer.wanted && consumer.stored == null && !isRunning(consumer))) {
             demand(task);
         }
     }

@@ -229,9 +229,11 @@ final class Placement {
         attempt.copy = !task.live.isEmpty();
         attempt.restores = task.stored != null;
         run.open(attempt);
-        List<Order.Input> inputs = attempt.restores ? List.of() : task.stage.shape.inputs().stream()
-                .map(edge -> sources.inputOf(edge, task, member))
-                .toList();
+        List<Order.Input> inputs = attempt.restores
+                ? List.of()
+                : task.stage.shape.inputs().stream()
+                        .map(edge -> sources.inputOf(edge, task, member))
+                        .toList();
         run.members.send(
                 member,
                 new Order.Assign(
@@ -242,7 +244,8 @@ final class Placement {
                         Backlog.priority(task),
                         !attempt.redo,
                         inputs,
-                        task.readsLateCopyOn(member) ? task.voucher : null, task.stored));
+                        task.readsLateCopyOn(member) ? task.voucher : null,
+                        task.stored));
     }
 
     private String lastNote(Task task) {

@@ -94,8 +94,8 @@ final class Progress {
     private void finish() {
         Digests.mismatch(run).ifPresent(this::disagree);
         if (run.stop()) {
- isFinished = true;
- run.effects.finished(
+            isFinished = true;
+            run.effects.finished(
                     run.request.runId(), run.request.execution(), reportsOf(run.stages), RunSummary.figures(run));
         }
     }

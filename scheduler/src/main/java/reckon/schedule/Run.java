@@ -1,6 +1,5 @@
 package reckon.schedule;
 
-import reckon.schedule.policy.CheckpointPrice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +19,7 @@ import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.Topology;
 import reckon.schedule.AttemptView.State;
+import reckon.schedule.policy.CheckpointPrice;
 import reckon.schedule.policy.Exclusions;
 import reckon.schedule.policy.LossRate;
 

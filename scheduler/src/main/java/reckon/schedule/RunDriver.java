@@ -60,7 +60,7 @@ final class RunDriver {
     private long lastInventoryMillis;
 
     RunDriver(Run run, Lookout lookout) {
- this.lookout = lookout;
+        this.lookout = lookout;
         this.run = run;
         placement = new Placement(run);
         lineage = new Lineage(run, placement);
@@ -88,7 +88,7 @@ final class RunDriver {
         relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
         run.members.alive().forEach(lateCopies::attached);
         recovery.followLinks();
- lookout.take().ifPresent(adoption::take);
+        lookout.take().ifPresent(adoption::take);
         progress.advance();
     }
 
@@ -143,7 +143,9 @@ final class RunDriver {
     /** A run that has ended has stored more of a stage. */
     void storedElsewhere(String name) {
         if (lookout.isLooking()
-                || run.stages.stream().anyMatch(stage -> stage.named != null && stage.named.name().equals(name))) {
+                || run.stages.stream()
+                        .anyMatch(stage ->
+                                stage.named != null && stage.named.name().equals(name))) {
             lookout.lookAgain(run.now);
         }
     }
@@ -160,7 +162,7 @@ final class RunDriver {
         remembered.sort(Comparator.comparingInt(each -> -each.result().stage()));
         remembered.forEach(each -> results.recall(each.member(), each.result()));
         remembered.clear();
- lookout.take().ifPresent(adoption::take);
+        lookout.take().ifPresent(adoption::take);
         progress.advance();
     }
 
@@ -179,7 +181,7 @@ final class RunDriver {
         }
         run.tallies.found(holding == null ? null : holding.tally());
         recovery.returned(member);
- checkpoints.forget(member);
+        checkpoints.forget(member);
         if (holding != null) {
             run.losses.cameBack(member);
         }
@@ -215,7 +217,7 @@ final class RunDriver {
     void lost(Member member, String cause) {
         recovery.lost(member, cause);
         witnesses.lost(member);
- checkpoints.forget(member);
+        checkpoints.forget(member);
         if (!member.draining) {
             run.losses.lost(member, run.now);
         }
@@ -229,7 +231,7 @@ final class RunDriver {
         switch (report) {
             case Report.NeedPlan _ -> sendPlan(member);
             case Report.Shape _ -> {}
- case Report.Stored stored -> checkpoints.stored(member, stored);
+            case Report.Stored stored -> checkpoints.stored(member, stored);
             case Report.Finished finished -> finished(member, finished);
             case Report.DiskFull full -> recovery.diskFull(member, full.cause());
             case Report.Started started ->
@@ -260,8 +262,8 @@ final class RunDriver {
         boolean mayBeOfTheCopy =
                 failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
         if (attempt.restores) {
- adoption.failed(attempt, failure.cause());
- } else if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
+            adoption.failed(attempt, failure.cause());
+        } else if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
             lateCopies.refuted(attempt, failure.cause());
         } else {
             recovery.failed(attempt, failure);
@@ -309,7 +311,7 @@ final class RunDriver {
     }
 
     void tick() {
- lookout.tick(run.now);
+        lookout.tick(run.now);
         if (takingOver) {
             if (haveInventoriesStopped()) {
                 finishTakingOver();

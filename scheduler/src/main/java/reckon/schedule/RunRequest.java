@@ -12,7 +12,12 @@ import reckon.plan.StagePlan;
  * @param hasDeadline the director will end it at some time, so it needs no {@link Standstill#LIMIT}
  */
 public record RunRequest(
-        StagePlan plan, RunSettings settings, List<RoundItem> agreed, boolean hasDeadline, Priority priority, StoredWork stored) {
+        StagePlan plan,
+        RunSettings settings,
+        List<RoundItem> agreed,
+        boolean hasDeadline,
+        Priority priority,
+        StoredWork stored) {
     public RunRequest(StagePlan plan, RunSettings settings, List<RoundItem> agreed, boolean hasDeadline) {
         this(plan, settings, agreed, hasDeadline, Priority.NORMAL, StoredWork.NONE);
     }

@@ -32,7 +32,10 @@ final class RunSummary {
                         stage.finished - stage.storing,
                         running[stage.id],
                         stage.redoing(),
-                        stage.reused(), stage.storedTasks, stage.storedBytes)).toList();
+                        stage.reused(),
+                        stage.storedTasks,
+                        stage.storedBytes))
+                .toList();
         return new RunView(all == 0 ? 1 : Math.min(1, done / all), waitingFor, stages, figures(run));
     }
 

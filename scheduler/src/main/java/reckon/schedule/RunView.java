@@ -9,7 +9,16 @@ public record RunView(double progress, String waitingFor, List<StageView> stages
      * @param reused finished tasks that were not computed, since they were stored
      * @param stored those whose blocks this leader has had stored
      */
-    public record StageView(int id, String name, int tasks, int finished, int running, int redoing, int reused, int stored, long storedBytes) {}
+    public record StageView(
+            int id,
+            String name,
+            int tasks,
+            int finished,
+            int running,
+            int redoing,
+            int reused,
+            int stored,
+            long storedBytes) {}
 
     public RunView withWaitingFor(String other) {
         return new RunView(progress, other, stages, figures);

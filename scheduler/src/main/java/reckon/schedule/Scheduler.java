@@ -57,7 +57,7 @@ public final class Scheduler {
         final RunRequest request;
         final Standstill standstill;
         final @Nullable Legacy legacy;
- final Lookout lookout;
+        final Lookout lookout;
         long askedMillis = Long.MIN_VALUE / 2;
         int asks;
 
@@ -66,7 +66,7 @@ public final class Scheduler {
         RunShape shape;
 
         Pending(RunRequest request, @Nullable Legacy legacy, Lookout lookout, long now) {
- this.lookout = lookout;
+            this.lookout = lookout;
             this.legacy = legacy;
             this.request = request;
             this.standstill = new Standstill(request.hasDeadline(), now);
@@ -118,7 +118,8 @@ public final class Scheduler {
                 .flatMap(RunDriver::legacy)
                 .filter(left -> left.isFor(request))
                 .orElse(null);
-        boolean trusts = driver(request.runId()).map(RunDriver::trustsStoredWork).orElse(true);
+        boolean trusts =
+                driver(request.runId()).map(RunDriver::trustsStoredWork).orElse(true);
         var lookout = new Lookout(trusts ? request.stored() : StoredWork.NONE, now);
         boolean isSequel = driver(request.runId()).isPresent();
         if (legacy == null) {
@@ -417,7 +418,8 @@ public final class Scheduler {
                 if (driver != null && !driver.run.over) {
                     driver.reported(member, inRun);
                 } else if (report instanceof Report.Stored stored) {
-                    going().forEach(other -> other.storedElsewhere(stored.stage().name()));
+                    going().forEach(other ->
+                            other.storedElsewhere(stored.stage().name()));
                     pending.values().forEach(other -> other.lookout.lookAgain(now));
                 } else if (waiting != null && report instanceof Report.Shape shape) {
                     waiting.shape = shape.shape();

@@ -1,12 +1,12 @@
 package reckon.schedule;
 
-import reckon.protocol.NamedStage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Stage;
+import reckon.protocol.NamedStage;
 import reckon.protocol.RunShape.Phase;
 import reckon.protocol.RunShape.StageShape;
 import reckon.schedule.policy.StageTimes;
@@ -103,7 +103,9 @@ final class StageState {
 
     /** The finished tasks that stored work has spared. */
     int reused() {
-        return (int) tasks.stream().filter(task -> task.finished != null && task.origin != null).count();
+        return (int) tasks.stream()
+                .filter(task -> task.finished != null && task.origin != null)
+                .count();
     }
 
     boolean isReadable() {

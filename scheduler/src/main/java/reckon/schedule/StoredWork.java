@@ -32,7 +32,7 @@ public interface StoredWork {
 
     /**
      * @param stages all that may be stored
-     * @param tally the latest that this execution has stored
+     * @param tally the latest that this run has stored
      */
     record Found(List<Stage> stages, Order.@Nullable Tally tally) {}
 

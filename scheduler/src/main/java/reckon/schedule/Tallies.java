@@ -1,11 +1,11 @@
 package reckon.schedule;
 
-import reckon.protocol.Result;
-import java.util.Objects;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.protocol.Order.Tally;
+import reckon.protocol.Result;
 import reckon.protocol.RunShape.Peer;
 import reckon.schedule.AttemptView.State;
 
@@ -60,14 +60,17 @@ final class Tallies {
     /** All workers may be lost with the leader. */
     void keepIn(StoredWork work) {
         if (!run.live.isEmpty()) {
-            work.keep(count(run.members.nextAttemptId(), false));
+            Tally tally = count(run.members.nextAttemptId(), false);
+            work.keep(tally.withLiveMillis(Arrays.stream(tally.live())
+                    .map(id -> Objects.requireNonNull(run.attempts.get(id)).workedMillis(run.now))
+                    .toArray()));
         }
     }
 
     /** Of the time that the totals have from earlier leaders, what went into a stored attempt that has spared this one a task. */
     long sparedMillis(Task.Origin origin) {
         Result result = origin.result();
-        if (!origin.run().equals(run.name)
+        if (!RunRequest.runIdOf(origin.run()).equals(run.request.runId())
                 || result.attempt() >= inherited.number()
                 || run.attempts.containsKey(result.attempt())) {
             return 0;
@@ -95,7 +98,8 @@ final class Tallies {
         long taskMillis = inherited.taskMillis();
         long speculativeMillis = inherited.speculativeMillis();
         for (int place = 0; place < inherited.live().length; place++) {
-            if (inherited.liveMillis()[place] > 0 && !run.attempts.containsKey(inherited.live()[place])) {
+            if (inherited.liveMillis()[place] > 0
+                    && !run.attempts.containsKey(inherited.live()[place])) {
                 // It was lost with its worker and its leader.
                 attempts++;
                 taskMillis += inherited.liveMillis()[place];
@@ -114,10 +118,8 @@ final class Tallies {
                 .mapToLong(attempt -> attempt.id)
                 .sorted()
                 .toArray();
-        long[] liveMillis = Arrays.stream(live)
-                .map(id -> withLive ? 0 : Objects.requireNonNull(run.attempts.get(id)).workedMillis(run.now))
-                .toArray();
-        return new Tally(run.name, number, live, liveMillis, attempts, taskMillis, speculativeMillis);
+
+        return new Tally(run.name, number, live, new long[live.length], attempts, taskMillis, speculativeMillis);
     }
 
     private boolean isInherited(Attempt attempt) {

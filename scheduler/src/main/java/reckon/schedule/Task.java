@@ -1,12 +1,12 @@
 package reckon.schedule;
 
-import reckon.protocol.Order;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.FileRead;
+import reckon.protocol.Order;
 import reckon.protocol.Result;
 import reckon.schedule.policy.Cost;
 import reckon.schedule.policy.StageTimes;

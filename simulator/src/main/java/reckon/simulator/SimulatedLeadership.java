@@ -1,6 +1,5 @@
 package reckon.simulator;
 
-import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +19,7 @@ import reckon.protocol.Order;
 import reckon.schedule.AttemptView;
 import reckon.schedule.RunRequest;
 import reckon.schedule.Scheduler;
+import reckon.schedule.StoredWork;
 import reckon.schedule.direct.Director;
 import reckon.schedule.direct.Host;
 

@@ -1,6 +1,5 @@
 package reckon.simulator;
 
-import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,6 +15,7 @@ import reckon.plan.TaskReport;
 import reckon.plan.revise.Made;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.RunFigures;
+import reckon.schedule.StoredWork;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
 

@@ -97,7 +97,8 @@ final class SimulatedShelf {
         String runId = RunRequest.runIdOf(run);
         long lastNumber = simulation.submissionOf(runId).lastNumber(run);
         List<OutputFile> files = Lists.map(
-                stored.report().files(), file -> new OutputFile(file.table(), file.location(), file.rows(), lastNumber));
+                stored.report().files(),
+                file -> new OutputFile(file.table(), file.location(), file.rows(), lastNumber));
         simulation.store.stage(runId, files);
         return stored.with(stored.report().withFiles(files));
     }
@@ -122,7 +123,8 @@ final class SimulatedShelf {
 
             @Override
             public void keep(Order.Tally tally) {
-                write(() -> tallies.merge(run, tally, (old, next) -> old.number() > next.number() ? old : next));
+                write(() -> tallies.merge(
+                        RunRequest.runIdOf(run), tally, (old, next) -> old.number() > next.number() ? old : next));
             }
         };
     }
@@ -138,7 +140,8 @@ final class SimulatedShelf {
         List<StoredWork.Stage> stages = new ArrayList<>();
         for (NamedStage stage : simulation.submissionOf(runId).tasksOf(run).names(runId, namesReadersOfChoices)) {
             Map<Integer, StoredWork.Task> tasks = new TreeMap<>();
-            for (Entry entry : fails.getAsBoolean() ? List.<Entry>of() : group(stage).values()) {
+            for (Entry entry :
+                    fails.getAsBoolean() ? List.<Entry>of() : group(stage).values()) {
                 StoredWork.Task task = entry.task();
                 tasks.merge(task.result().task(), task, (old, next) -> next.place() == null ? old : next);
             }
@@ -148,6 +151,6 @@ final class SimulatedShelf {
                             .map(task -> new StoredWork.Task(witnessedIn(run, task.result()), task.run(), task.place()))
                             .toList()));
         }
-        return new StoredWork.Found(stages, tallies.get(run));
+        return new StoredWork.Found(stages, tallies.get(runId));
     }
 }

@@ -1,11 +1,11 @@
 package reckon.simulator;
 
-import reckon.exchange.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import reckon.exchange.Checkpoint;
 import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
@@ -161,16 +161,20 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         double seconds = shelf.latencySeconds.getAsDouble()
                 + (entry == null ? 0 : SimulatedShelf.bytesOf(entry.parts()) / SimulatedShelf.BYTES_A_SECOND);
         long untilMicros = events.micros() + Events.micros(seconds);
-        after(0, () -> proceed(job, untilMicros, () -> {
-            if (entry == null || machine.diskFull) {
-                core.failed(job, Kind.TRANSIENT, "It is not on the shelf", events.millis());
-                return;
-            }
-            entry.parts().forEach(part -> job.addStored(part.output(), part.partition(), store.put(part.content())));
-            shelf.restoredTasks++;
-            TaskReport report = job.restoredAs(shelf.witnessedIn(job.run(), entry.task().result()));
-            core.finished(job, report, events.millis() - startMillis, events.millis());
-        }));
+        after(
+                0,
+                () -> proceed(job, untilMicros, () -> {
+                    if (entry == null || machine.diskFull) {
+                        core.failed(job, Kind.TRANSIENT, "It is not on the shelf", events.millis());
+                        return;
+                    }
+                    entry.parts()
+                            .forEach(part -> job.addStored(part.output(), part.partition(), store.put(part.content())));
+                    shelf.restoredTasks++;
+                    TaskReport report = job.restoredAs(
+                            shelf.witnessedIn(job.run(), entry.task().result()));
+                    core.finished(job, report, events.millis() - startMillis, events.millis());
+                }));
     }
 
     @Override
@@ -180,8 +184,10 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                 .mapToLong(part -> part.page().bytes())
                 .sum();
         double seconds = simulation.shelf.latencySeconds.getAsDouble() + bytes / SimulatedShelf.BYTES_A_SECOND;
-        after(seconds, () -> core.stored(
-                checkpoint, simulation.shelf.put(checkpoint), Math.round(1000 * seconds), events.millis()));
+        after(
+                seconds,
+                () -> core.stored(
+                        checkpoint, simulation.shelf.put(checkpoint), Math.round(1000 * seconds), events.millis()));
     }
 
     private void compute(Job job) {

@@ -38,7 +38,7 @@ final class Simulation {
     final Promises promises = new Promises(this);
     final SimulatedWarehouse store = new SimulatedWarehouse(promises);
     final SimulatedShelf shelf = new SimulatedShelf(this);
- final List<Machine> machines = new ArrayList<>();
+    final List<Machine> machines = new ArrayList<>();
     final ClusterModel model;
 
     /** It counts rows. */
@@ -56,7 +56,7 @@ final class Simulation {
     BiFunction<SimulatedCoordinator, Request<?>, Passage> passage = (_, _) -> Passage.PROMPT;
     Consumer<String> log = _ -> {};
     double rejectedShare;
- boolean storesWork;
+    boolean storesWork;
     /** What the calendar has gained on the steady clock. */
     long clockAheadMillis;
     /** Of every run, or 0. */

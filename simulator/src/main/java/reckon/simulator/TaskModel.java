@@ -1,23 +1,23 @@
 package reckon.simulator;
 
-import reckon.protocol.NamedStage;
-import reckon.plan.Source;
-import reckon.plan.Lists;
 import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
 import reckon.plan.FileRead;
+import reckon.plan.Lists;
 import reckon.plan.Scanned;
+import reckon.plan.Source;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
+import reckon.protocol.NamedStage;
 import reckon.protocol.Result;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
@@ -51,7 +51,7 @@ final class TaskModel {
     private final boolean[] choices;
     final String series;
     private final boolean drawsNumbers;
- private boolean isBlind;
+    private boolean isBlind;
 
     TaskModel(StagePlan plan, boolean drawsNumbers, String series) {
         this.series = series;
@@ -73,32 +73,46 @@ final class TaskModel {
         Map<Integer, String> names = new HashMap<>();
         for (Stage stage : plan.stages()) {
             int id = stage.id();
-            List<Integer> inputs = inputs(id).stream().sorted(Comparator.comparingInt(this::label)).toList();
+            List<Integer> inputs = inputs(id).stream()
+                    .sorted(Comparator.comparingInt(this::label))
+                    .toList();
             List<Integer> outputs = shape.stages().get(id).outputs();
             boolean isChoice = plan.makesChoice(id);
             boolean numbers = drawsNumbers && id + 1 == plan.stages().size();
             if (numbers
                     || (isChoice && !afterChoices)
-                    || !inputs.stream().allMatch(edge -> names.containsKey(shape.edges().get(edge).producer()))) {
+                    || !inputs.stream()
+                            .allMatch(edge ->
+                                    names.containsKey(shape.edges().get(edge).producer()))) {
                 continue;
             }
-            List<Source.PinnedFile> files =
-                    stage.source().isPresent() ? plan.sources().get(stage.source().getAsInt()).files() : List.of();
+            List<Source.PinnedFile> files = stage.source().isPresent()
+                    ? plan.sources().get(stage.source().getAsInt()).files()
+                    : List.of();
             String parts = List.of(
                             stage.name(),
                             stage.tasks(),
                             files,
                             files.stream().anyMatch(file -> !file.holders().isEmpty()) ? runId : "",
-                            Lists.map(inputs, edge -> names.get(shape.edges().get(edge).producer()) + label(edge)),
-                            Lists.map(folds(id), fold -> fold.stream().map(this::label).sorted().toList()),
+                            Lists.map(
+                                    inputs,
+                                    edge -> names.get(shape.edges().get(edge).producer()) + label(edge)),
+                            Lists.map(
+                                    folds(id),
+                                    fold -> fold.stream()
+                                            .map(this::label)
+                                            .sorted()
+                                            .toList()),
                             Lists.map(
                                     Lists.map(outputs, plan.edges()::get),
                                     edge -> List.of(edge.routing(), edge.partitions(), edge.bytes())))
                     .toString();
-            String name = UUID.nameUUIDFromBytes(parts.getBytes(StandardCharsets.UTF_8)).toString();
+            String name = UUID.nameUUIDFromBytes(parts.getBytes(StandardCharsets.UTF_8))
+                    .toString();
             names.put(id, name);
             if (!isChoice && !writes(id)) {
-                named.add(new NamedStage(id, name, inputs, outputs, stage.source().orElse(0)));
+                named.add(
+                        new NamedStage(id, name, inputs, outputs, stage.source().orElse(0)));
             }
         }
         return named;

@@ -56,7 +56,8 @@ class CheckpointsTest {
 
     @Test
     void newWorkersAndANewLeaderGoOnFromThem() {
-        Scenario lost = night().whenFinished(LAST_HEAVY, 7, (night, _) -> loseAll(night)).run();
+        Scenario lost = night().whenFinished(LAST_HEAVY, 7, (night, _) -> loseAll(night))
+                .run();
         assertThat(lost.seconds()).isPositive();
         assertThat(lost.extraWorkOver(night().run())).isLessThan(0.05);
         assertThat(lost.figures().redoneSeconds()).isBetween(2.0, 25.0);
@@ -98,10 +99,13 @@ class CheckpointsTest {
         Scenario failing = night(plan);
         failing.simulation.resubmissions = 1;
         failing.simulation.forgivingUntilMillis = Long.MAX_VALUE;
-        failing.whenFinished(LAST_HEAVY, 3, (night, _) -> night.simulation.taskFailure = _ -> {
-            night.simulation.taskFailure = _ -> null;
-            return new ReckonException(ReckonException.Kind.DATA, "a bad row");
-        });
+        failing.whenFinished(
+                LAST_HEAVY,
+                3,
+                (night, _) -> night.simulation.taskFailure = _ -> {
+                    night.simulation.taskFailure = _ -> null;
+                    return new ReckonException(ReckonException.Kind.DATA, "a bad row");
+                });
         failing.run();
         assertThat(failing.run.failures).hasSize(1);
         assertThat(failing.extraWorkOver(night(plan).run())).isLessThan(0.15);
@@ -156,10 +160,16 @@ class CheckpointsTest {
     void stormsBreakNoPromise() {
         List<RandomNight> nights = LongStream.range(0, Long.getLong("reckon.seeds", 80))
                 .parallel()
-                .mapToObj(seed -> new RandomNight(seed).withFaultyStore().withTurns().withRevisions().withStoredWork().run())
+                .mapToObj(seed -> new RandomNight(seed)
+                        .withFaultyStore()
+                        .withTurns()
+                        .withRevisions()
+                        .withStoredWork()
+                        .run())
                 .toList();
         assertThat(nights).anyMatch(night -> night.simulation.shelf.restoredTasks > 0);
-        for (String kind : List.of("all workers are lost", "stored work is deleted", "the shelf fails", "the shelf hangs")) {
+        for (String kind :
+                List.of("all workers are lost", "stored work is deleted", "the shelf fails", "the shelf hangs")) {
             assertThat(nights).anyMatch(night -> night.faults.fired.contains(kind));
         }
     }

@@ -31,7 +31,7 @@ final class RandomNight {
     private final SplittableRandom outages;
     private final long seed;
     private @Nullable RandomStore store;
- private @Nullable RandomShelf shelf;
+    private @Nullable RandomShelf shelf;
     private @Nullable SplittableRandom turns;
     private @Nullable SplittableRandom revisions;
     private int destroyed;
@@ -227,7 +227,8 @@ final class RandomNight {
 
     /** Of the causes for which a run may fail, no fault here lasts long enough for any but these. */
     private boolean isExcused(String failure) {
-        return failure.endsWith("after 5 failures: hiccup") || failure.endsWith(RandomShelf.BAD_ROW)
+        return failure.endsWith("after 5 failures: hiccup")
+                || failure.endsWith(RandomShelf.BAD_ROW)
                 || (store != null
                         && (failure.contains("not in the warehouse's staging")
                                 || failure.contains("A staged file is gone"))

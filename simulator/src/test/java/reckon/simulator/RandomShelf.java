@@ -39,14 +39,20 @@ final class RandomShelf {
         List<Stage> stages = Lists.map(
                 plan.stages(),
                 stage -> new Stage(
-                        stage.id(), stage.name(), stage.tasks(), stage.splits(), stage.steps(), factor * stage.taskSeconds()));
+                        stage.id(),
+                        stage.name(),
+                        stage.tasks(),
+                        stage.splits(),
+                        stage.steps(),
+                        factor * stage.taskSeconds()));
         return new StagePlan(plan.sources(), stages, plan.edges(), plan.rounds(), plan.tables());
     }
 
     /** The edit changes one stage or none, and all ids. */
     void editWithin(double seconds, StagePlan plan, Consumer<StagePlan> submit) {
         if (random.nextBoolean()) {
-            StagePlan edited = RandomRevisions.revised(plan, List.of(random.nextInt(plan.stages().size() + 1)), random);
+            StagePlan edited = RandomRevisions.revised(
+                    plan, List.of(random.nextInt(plan.stages().size() + 1)), random);
             simulation.events.after(random.nextDouble(3, seconds), () -> submit.accept(edited));
         }
     }

@@ -26,7 +26,10 @@ final class Seeds {
                 .forEach(seed -> {
                     try {
                         RandomNight night = streams
-                                ? RandomNight.ofOutages(seed, topology).withFaultyStore().withTurns().withLateCopies()
+                                ? RandomNight.ofOutages(seed, topology)
+                                        .withFaultyStore()
+                                        .withTurns()
+                                        .withLateCopies()
                                 : new RandomNight(seed, topology, false);
                         (List.of(arguments).contains("stored") ? night.withStoredWork() : night).run();
                         counts.merge("MB in checkpoints", night.simulation.shelf.storedBytes >> 20, Long::sum);

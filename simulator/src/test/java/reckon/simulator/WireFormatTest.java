@@ -40,6 +40,12 @@ class WireFormatTest {
         Scenario late = LateCopiesTest.withAThirdLate(1, true);
         late.simulation.network.tap = checking(unseen);
         late.run();
+        var costly = new PlanBuilder();
+        costly.stage(1, 3, costly.hash(costly.stage(1, 3), 1, 1_000));
+        var storing = new Scenario(ClusterModel.of(1, 1, 1), costly.build(), 1);
+        storing.simulation.storesWork = true;
+        storing.simulation.network.tap = checking(unseen);
+        storing.run();
         for (long seed = 0; seed < 400 && !unseen.isEmpty(); seed++) {
             var night = new RandomNight(seed, seed % 2 == 0 ? Topology.FLAT : Topology.GRID);
             night.simulation.network.tap = checking(unseen);

@@ -1,6 +1,5 @@
 package reckon.coordinator.running;
 
-import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -17,6 +16,7 @@ import reckon.plan.TaskReport;
 import reckon.planner.revise.ChecksAlone;
 import reckon.schedule.RunFigures;
 import reckon.schedule.Scheduler;
+import reckon.schedule.StoredWork;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
 

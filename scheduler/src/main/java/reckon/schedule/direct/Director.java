@@ -173,7 +173,8 @@ public final class Director<R extends HostedRun> {
                 .toList();
         boolean hasDeadline = run.state().isUndecided() && run.deadlineMillis() != 0;
         scheduler.start(
-                new RunRequest(stages, hosted.settings(), agreed, hasDeadline, run.priorityForSlots(), hosted.storedWork()),
+                new RunRequest(
+                        stages, hosted.settings(), agreed, hasDeadline, run.priorityForSlots(), hosted.storedWork()),
                 host.nowMillis());
     }
 

@@ -1,6 +1,5 @@
 package reckon.schedule.direct;
 
-import reckon.schedule.StoredWork;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,6 +10,7 @@ import reckon.plan.TaskReport;
 import reckon.plan.revise.Made;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.RunFigures;
+import reckon.schedule.StoredWork;
 
 /** One execution of a run, with its plan as the {@link Host} has decoded it. The host's rules for calls hold here too. */
 public interface HostedRun {
