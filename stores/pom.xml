@@ -23,7 +23,7 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
       <version>2.59.7</version>
-      <!-- The JDK's own HTTP client is enough, and starts faster. -->
+      <!-- None of its HTTP clients spreads requests over a name's addresses. See Connections. -->
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
@@ -56,6 +56,11 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>url-connection-client</artifactId>
       <version>2.59.7</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.3</version>
     </dependency>
   </dependencies>
   <build>

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,7 +32,6 @@ import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -49,47 +47,38 @@ final class Gateways {
     private static final int PROBES_IN_A_TIMEOUT = 10;
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(25);
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
-    private static final Duration MAX_CONNECT_TIME = Duration.ofSeconds(2);
     private static final Duration SHUN_TIME = Duration.ofSeconds(30);
 
     /** How long a request may make no headway before it is late. */
     static final Duration PATIENCE = Duration.ofMillis(500);
 
-    /** In a store that is slow for all, a request is late only at so many times the usual. */
-    private static final int USUAL_TIMES = 3;
-
-    /** The usual time follows about so many of the last requests of a kind. */
-    private static final int REMEMBERED = 8;
+    /** The same for the first byte of a read, once it is known how long that takes. */
+    private static final Duration PATIENCE_FOR_FIRST_BYTE = Duration.ofMillis(120);
 
     /** Under way in the whole process. */
     private static final int MOST_REPEATS = 2;
 
-    static {
-        // The JDK keeps only five idle connections to a host, so a scan would keep making new ones.
-        System.getProperties().putIfAbsent("http.maxConnections", "128");
-    }
+    /** Reads are many more, and a repeat costs no bytes unless both answers begin. */
+    private static final int MOST_REPEATED_READS = 16;
 
     private final Semaphore repeats = new Semaphore(MOST_REPEATS);
-    private final AtomicLong usualSmallNanos = new AtomicLong();
-    private final AtomicLong usualReadNanos = new AtomicLong();
+    private final Semaphore repeatedReads = new Semaphore(MOST_REPEATED_READS);
+    private final UsualTime usualSmall = new UsualTime(PATIENCE, PATIENCE);
+    private final UsualTime usualFirstByte = new UsualTime(PATIENCE, PATIENCE_FOR_FIRST_BYTE);
+    private final UsualTime usualBody = new UsualTime(PATIENCE, PATIENCE);
     private final S3Settings settings;
     private final S3Credentials credentials;
     private final SdkHttpClient http;
     private final List<Gateway> all;
 
     Gateways(S3Settings settings) {
-        this(
-                settings,
-                UrlConnectionHttpClient.builder()
-                        .connectionTimeout(MAX_CONNECT_TIME)
-                        .socketTimeout(settings.timeout())
-                        .build());
+        this(settings, new Connections(settings.timeout()));
     }
 
     Gateways(S3Settings settings, SdkHttpClient http) {
         this.settings = settings;
         this.credentials = new S3Credentials(settings);
-        this.http = http;
+        this.http = new Throttles(new StoredBytes(http));
         this.all = settings.gateways().isEmpty()
                 ? List.of(new Gateway(null))
                 : settings.gateways().stream().map(Gateway::new).toList();
@@ -115,24 +104,36 @@ final class Gateways {
 
     /** For a small request that does no harm if it is carried out twice at once, or once more much later. */
     <T> T race(String what, S3Store.Request<T> request) {
-        return all.size() == 1
-                ? call(what, request)
-                : race(what, usualSmallNanos, gateway -> request.send(gateway.client()));
+        if (all.size() == 1) {
+            return call(what, request);
+        }
+        long startNanos = System.nanoTime();
+        T answer = race(what, anyTurn(), Race.unasked(usualSmall.patienceNanos()), request);
+        usualSmall.add(System.nanoTime() - startNanos);
+        return answer;
     }
 
     /** For a read of a few megabytes. Behind one address, another connection may well reach another server. */
-    Download raceRead(QuickReads.Read read, S3Store.Request<Download> bySdk) {
-        return race(
-                "read " + read.object(), usualReadNanos, gateway -> gateway.quick.read(read, gateway.client(), bySdk));
-    }
-
-    private <T> T race(String what, AtomicLong usualNanos, IOFunction<Gateway, T> request) {
-        long startNanos = System.nanoTime();
-        long patienceNanos = Math.max(PATIENCE.toNanos(), USUAL_TIMES * usualNanos.get());
-        T answer = raceCopies(what, anyTurn(), Race.unasked(patienceNanos), request);
-        long nanos = Math.min(System.nanoTime() - startNanos, patienceNanos);
-        usualNanos.updateAndGet(usual -> usual + (nanos - usual) / REMEMBERED);
-        return answer;
+    Download raceRead(QuickReads.Read read, QuickReads.BySdk bySdk) {
+        Race race = Race.unasked(usualFirstByte.patienceNanos());
+        return raceCopies("read " + read.object(), anyTurn(), race, repeatedReads, gateway -> {
+            S3Client client = gateway.client();
+            long startNanos = System.nanoTime();
+            return gateway.quick.read(read, client, bySdk, body -> {
+                long firstByteNanos = System.nanoTime();
+                usualFirstByte.add(firstByteNanos - startNanos);
+                race.beginAnswer(usualBody.patienceNanos());
+                Download bytes = new Download(body, read.length());
+                if (read.length() > Download.SEGMENT_BYTES) {
+                    usualBody.add(System.nanoTime() - firstByteNanos);
+                }
+                // Any gateway has a late answer now and then, and avoiding each for that would leave none.
+                if (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
+                    gateway.trust();
+                }
+                return bytes;
+            });
+        });
     }
 
     /**
@@ -141,10 +142,10 @@ final class Gateways {
      * @param turn consecutive ones go to the gateways in turn, at the first try
      */
     <T> T race(String what, int turn, Race race, S3Store.Request<T> request) {
-        return raceCopies(what, turn, race, gateway -> request.send(gateway.client()));
+        return raceCopies(what, turn, race, repeats, gateway -> request.send(gateway.client()));
     }
 
-    private <T> T raceCopies(String what, int turn, Race race, IOFunction<Gateway, T> request) {
+    private <T> T raceCopies(String what, int turn, Race race, Semaphore places, IOFunction<Gateway, T> request) {
         Map<Integer, Gateway> byCopy = new ConcurrentHashMap<>();
         IntFunction<T> send = copy -> persist(what, copy == 0 ? turn : anyTurn(), byCopy.values(), gateway -> {
             byCopy.put(copy, gateway);
@@ -158,7 +159,7 @@ final class Gateways {
             }
         });
         try {
-            return race.run(send, repeats);
+            return race.run(send, places);
         } catch (InterruptedException e) {
             throw interrupted(what, e);
         }
@@ -303,6 +304,10 @@ final class Gateways {
 
         void shun() {
             shunnedUntilNanos = System.nanoTime() + SHUN_TIME.toNanos();
+        }
+
+        void trust() {
+            shunnedUntilNanos = System.nanoTime();
         }
 
         synchronized S3Client client() {

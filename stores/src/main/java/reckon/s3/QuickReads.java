@@ -1,6 +1,7 @@
 package reckon.s3;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URL;
 import java.time.Instant;
 import java.util.HashMap;
@@ -8,6 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.IOUtils;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
@@ -23,7 +27,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * Reads ranges through one gateway without the SDK's pipeline, which costs more than the bytes of a request do. It knows
- * only the answer that has those bytes. The SDK makes the first read of a bucket, and all after any other answer, until one
+ * only the answer that has those bytes, and throttling. The SDK makes the first read of a bucket, and all after any other answer, until one
  * succeeds. So errors, their retries and the renewal of credentials stay the SDK's. Safe for any thread.
  */
 final class QuickReads {
@@ -32,6 +36,15 @@ final class QuickReads {
 
     /** @param version empty for any */
     record Read(S3Address object, String version, String range, int length) {}
+
+    /** Takes the body of an answer that has the bytes. */
+    interface Receiver {
+        Download receive(InputStream body) throws IOException;
+    }
+
+    interface BySdk {
+        Download send(S3Client client, Receiver receiver) throws IOException;
+    }
 
     private final SdkHttpClient http;
     private final AwsCredentialsProvider credentials;
@@ -48,24 +61,18 @@ final class QuickReads {
     }
 
     /** @param bySdk the same read */
-    Download read(Read read, S3Client client, S3Store.Request<Download> bySdk) throws IOException {
+    Download read(Read read, S3Client client, BySdk bySdk, Receiver receiver) throws IOException {
         String bucket = read.object().bucket();
         URL example = proven.get(bucket);
         if (example != null) {
-            Optional<Download> bytes = Optional.empty();
-            try {
-                bytes = send(read, example);
-            } finally {
-                if (bytes.isEmpty()) {
-                    proven.remove(bucket);
-                }
-            }
+            Optional<Download> bytes = send(read, example, receiver);
             if (bytes.isPresent()) {
                 misses.set(0);
                 return bytes.get();
             }
+            proven.remove(bucket);
         }
-        Download bytes = bySdk.send(client);
+        Download bytes = bySdk.send(client, receiver);
         if (misses.addAndGet(example == null ? 0 : 1) < MOST_MISSES_IN_A_ROW) {
             proven.computeIfAbsent(
                     bucket,
@@ -74,11 +81,22 @@ final class QuickReads {
         return bytes;
     }
 
-    private Optional<Download> send(Read read, URL example) throws IOException {
+    private Optional<Download> send(Read read, URL example, Receiver receiver) throws IOException {
         ExecutableHttpRequest request = http.prepareRequest(
                 HttpExecuteRequest.builder().request(signed(read, example)).build());
         HttpExecuteResponse answer = request.call();
         SdkHttpResponse head = answer.httpResponse();
+        if (Throttles.asksToSlowDown(head.statusCode())) {
+            answer.responseBody().ifPresent(IOUtils::closeQuietly);
+            throw S3Exception.builder()
+                    .statusCode(head.statusCode())
+                    .awsErrorDetails(AwsErrorDetails.builder()
+                            .errorCode("SlowDown")
+                            .errorMessage("The store asks for fewer requests.")
+                            .serviceName("S3")
+                            .build())
+                    .build();
+        }
         if (!head.isSuccessful()
                 || answer.responseBody().isEmpty()
                 || head.firstMatchingHeader("ETag").isEmpty()
@@ -89,7 +107,7 @@ final class QuickReads {
             return Optional.empty();
         }
         try (AbortableInputStream body = answer.responseBody().get()) {
-            return Optional.of(new Download(body, read.length()));
+            return Optional.of(receiver.receive(body));
         }
     }
 

@@ -1,6 +1,7 @@
 package reckon.s3;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -33,6 +34,7 @@ final class Race {
     private final LongSupplier clockNanos;
     private final Set<Thread> underWay = ConcurrentHashMap.newKeySet();
     private final Set<Thread> waitingForStore = ConcurrentHashMap.newKeySet();
+    private final Set<Thread> answering = new HashSet<>();
     private volatile long headwayNanos;
     private volatile long tricklesUntilNanos;
 
@@ -68,6 +70,16 @@ final class Race {
 
     void sentSome() {
         tricklesUntilNanos = clockNanos.getAsLong() + patienceNanos;
+    }
+
+    /** Called by a copy that has its first byte. Those that have none are given up, so that the bytes come only once. */
+    synchronized void beginAnswer(long allowedNanos) {
+        if (!underWay.contains(Thread.currentThread())) {
+            throw new CancellationException("the race is over");
+        }
+        answering.add(Thread.currentThread());
+        underWay.stream().filter(copy -> !answering.contains(copy)).forEach(this::breakOff);
+        headwayNanos = clockNanos.getAsLong() + allowedNanos - patienceNanos;
     }
 
     /** Called by a copy around each of its tries. One that is backing off from an error is not late. */

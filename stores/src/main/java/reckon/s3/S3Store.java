@@ -59,7 +59,7 @@ public final class S3Store {
     public record Listed(S3Address address, long bytes, String version) {}
 
     /** @param next the token of the page after it, if there is one */
-    public record Page(List<Listed> objects, @Nullable String next) {}
+    record Page(List<Listed> objects, List<String> folders, @Nullable String next) {}
 
     private static @Nullable S3Store shared;
 
@@ -112,12 +112,33 @@ public final class S3Store {
         return pages(listing(bucket, prefix).startAfter(afterKey).build(), page -> objectsOf(bucket, page));
     }
 
-    /** One request for the objects whose keys start with the prefix. */
-    public Page page(String bucket, String prefix, @Nullable String token) {
-        ListObjectsV2Request request =
-                listing(bucket, prefix).continuationToken(token).build();
-        ListObjectsV2Response page = ask(new S3Address(bucket, prefix), request);
-        return new Page(objectsOf(bucket, page), page.isTruncated() ? page.nextContinuationToken() : null);
+    /** See {@link WideListing}, also for what the action must expect. */
+    public void forEach(String bucket, String prefix, Consumer<Listed> action) {
+        try {
+            new WideListing(request -> page(bucket, request), action).list(prefix);
+        } catch (ReckonException e) {
+            if (!(e.getCause() instanceof S3Exception refusal && refusal.statusCode() == HttpStatusCode.BAD_REQUEST)) {
+                throw e;
+            }
+            // A directory bucket lists only whole folders.
+            list(bucket, prefix.substring(0, prefix.lastIndexOf('/') + 1)).stream()
+                    .filter(object -> object.address().key().startsWith(prefix))
+                    .forEach(action);
+        }
+    }
+
+    private Page page(String bucket, WideListing.Request request) {
+        ListObjectsV2Response page = ask(
+                new S3Address(bucket, request.prefix()),
+                listing(bucket, request.prefix())
+                        .startAfter(request.after())
+                        .continuationToken(request.token())
+                        .delimiter(request.isShallow() ? "/" : null)
+                        .build());
+        return new Page(
+                objectsOf(bucket, page),
+                page.commonPrefixes().stream().map(CommonPrefix::prefix).toList(),
+                page.isTruncated() ? page.nextContinuationToken() : null);
     }
 
     /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */
@@ -261,7 +282,7 @@ public final class S3Store {
      */
     public Download read(S3Address object, String version, long position, int length) {
         String range = "bytes=" + position + "-" + (position + length - 1);
-        return gateways.raceRead(new QuickReads.Read(object, version, range, length), client -> {
+        return gateways.raceRead(new QuickReads.Read(object, version, range, length), (client, receiver) -> {
             try (ResponseInputStream<GetObjectResponse> in = client.getObject(it -> it.bucket(object.bucket())
                     .key(object.key())
                     .range(range)
@@ -277,7 +298,7 @@ public final class S3Store {
                     // The version has these bytes, so the answer was cut off or is not the store's.
                     throw new EOFException("the answer does not have " + range);
                 }
-                return new Download(in, length);
+                return receiver.receive(in);
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED
                         || (e.statusCode() == RANGE_NOT_SATISFIABLE && version.isEmpty())

@@ -9,7 +9,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
 /** Takes reads and uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that keeps nothing. */
 public final class StoreRehearsal {
@@ -27,14 +26,14 @@ public final class StoreRehearsal {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", StoreRehearsal::answer);
         server.start();
-        try {
-            use(URI.create("http://" + HOST + ":" + server.getAddress().getPort()));
+        try (Connections http = new Connections(S3Settings.DEFAULT_TIMEOUT, InetAddress::getAllByName, _ -> false)) {
+            use(URI.create("http://" + HOST + ":" + server.getAddress().getPort()), http);
         } finally {
             server.stop(0);
         }
     }
 
-    private static void use(URI server) {
+    private static void use(URI server, Connections http) {
         Gateways gateways = new Gateways(
                 new S3Settings(
                         List.of(server, server, server),
@@ -44,10 +43,7 @@ public final class StoreRehearsal {
                         "",
                         false,
                         S3Settings.DEFAULT_TIMEOUT),
-                UrlConnectionHttpClient.builder()
-                        .proxyConfiguration(proxy ->
-                                proxy.useEnvironmentVariablesValues(false).useSystemPropertyValues(false))
-                        .build());
+                http);
         Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
         byte[] body = new byte[BYTES];
         S3Address object = new S3Address("rehearsal", "table/file");

@@ -26,7 +26,6 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
 class QuickReadsTest {
     private static final S3Address OBJECT = new S3Address("bucket", "key");
@@ -71,17 +70,17 @@ class QuickReadsTest {
             writer.put(bucket.resolve(key), "0123456".getBytes(UTF_8));
         }
         S3Settings settings = server.settings(S3Settings.DEFAULT_TIMEOUT, server.endpoint());
-        SdkHttpClient http = UrlConnectionHttpClient.create();
+        SdkHttpClient http = new Connections(settings.timeout());
         Gateways gateways = new Gateways(settings, http);
         // Not through a store, which repeats a slow read and may give the repeat to the SDK.
         QuickReads quick = new QuickReads(http, new S3Credentials(settings), settings.region());
         AtomicInteger bySdk = new AtomicInteger();
         BiFunction<S3Address, String, String> unraced = (object, version) -> gateways.call(
                 "read",
-                client -> text(quick.read(new QuickReads.Read(object, version, "bytes=2-4", 3), client, _ -> {
+                client -> text(quick.read(new QuickReads.Read(object, version, "bytes=2-4", 3), client, (_, _) -> {
                     bySdk.incrementAndGet();
                     return writer.read(object, version, 2, 3);
-                })));
+                }, body -> new Download(body, 3))));
         assertThat(unraced.apply(bucket.resolve("plain"), "")).isEqualTo("234");
         assertThat(writer.list(bucket.bucket(), ""))
                 .hasSize(3)
@@ -105,7 +104,7 @@ class QuickReadsTest {
                 return BYTES;
             }
             bySdk.add(isBySdk(exchange));
-            return bySdk.size() <= 2 ? Answer.error(503, "SlowDown") : BYTES;
+            return bySdk.size() <= 2 ? Answer.error(500, "InternalError") : BYTES;
         })) {
             S3Store store = new S3Store(mock.settings());
             assertThat(read(store, OBJECT, "")).isEqualTo("234");
