@@ -28,12 +28,17 @@ public final class Trailer {
     private final int footerBytes;
 
     public Trailer(RandomAccess file) {
+        this(file, FIRST_READ_BYTES);
+    }
+
+    /** @param likelyBytes what is read at first. A longer footer takes a second read. */
+    public Trailer(RandomAccess file, int likelyBytes) {
         this.file = file;
         long size = file.size();
         if (size < MAGIC.length + BYTES) {
             throw new MalformedParquetException("it has only " + Plural.of(size, "byte"));
         }
-        int tailBytes = (int) Math.min(size, FIRST_READ_BYTES);
+        int tailBytes = (int) Math.min(size, Math.max(BYTES, likelyBytes));
         tail = file.read(size - tailBytes, tailBytes);
         if (!Arrays.equals(tail, tailBytes - MAGIC.length, tailBytes, MAGIC, 0, MAGIC.length)) {
             throw new MalformedParquetException("it does not end in PAR1, so it is cut short, encrypted or no Parquet");

@@ -59,7 +59,10 @@ public final class S3Store {
     public record Listed(S3Address address, long bytes, String version) {}
 
     /** @param next the token of the page after it, if there is one */
-    record Page(List<Listed> objects, List<String> folders, @Nullable String next) {}
+    record Page(
+            List<Listed> objects,
+            List<String> folders,
+            @Nullable String next) {}
 
     private static @Nullable S3Store shared;
 

@@ -30,7 +30,8 @@ final class Throttles implements SdkHttpClient {
     public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
         SdkHttpRequest head = request.httpRequest();
         ExecutableHttpRequest prepared = http.prepareRequest(request);
-        // Writes have a limit of their own, and are too few to reach it. They also take long, and would hold up the reads.
+        // Writes have a limit of their own, and are too few to reach it. They also take long, and would hold up the
+        // reads.
         if (request.contentStreamProvider().isPresent()) {
             return prepared;
         }

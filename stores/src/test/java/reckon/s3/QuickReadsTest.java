@@ -77,10 +77,14 @@ class QuickReadsTest {
         AtomicInteger bySdk = new AtomicInteger();
         BiFunction<S3Address, String, String> unraced = (object, version) -> gateways.call(
                 "read",
-                client -> text(quick.read(new QuickReads.Read(object, version, "bytes=2-4", 3), client, (_, _) -> {
-                    bySdk.incrementAndGet();
-                    return writer.read(object, version, 2, 3);
-                }, body -> new Download(body, 3))));
+                client -> text(quick.read(
+                        new QuickReads.Read(object, version, "bytes=2-4", 3),
+                        client,
+                        (_, _) -> {
+                            bySdk.incrementAndGet();
+                            return writer.read(object, version, 2, 3);
+                        },
+                        body -> new Download(body, 3))));
         assertThat(unraced.apply(bucket.resolve("plain"), "")).isEqualTo("234");
         assertThat(writer.list(bucket.bucket(), ""))
                 .hasSize(3)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Database;
 import reckon.input.Failures;
@@ -44,11 +45,14 @@ public final class ParquetSurvey {
     /** Of all the different schemas of one source. They go into its plan. */
     private static final long MAX_SCHEMA_BYTES = 4 << 20;
 
+    private static final int MOST_GUESSED_BYTES = 64 << 10;
+
     private final Store store;
     private final ParquetDialect dialect;
     private final Database database;
     private final boolean ofTable;
     private final Map<List<Object>, Group> groups = new HashMap<>();
+    private final AtomicInteger longestFooterBytes = new AtomicInteger();
     private long schemaBytes;
     private volatile @Nullable Group last;
 
@@ -110,7 +114,7 @@ public final class ParquetSurvey {
 
     private Found read(Store.Entry entry) {
         try (OpenFile file = store.open(entry)) {
-            Trailer trailer = new Trailer(file);
+            Trailer trailer = trailerOf(file);
             FOOTERS_IN_MEMORY.acquireUninterruptibly(trailer.footerBytes());
             try {
                 byte[] bytes = trailer.footer();
@@ -134,6 +138,19 @@ public final class ParquetSurvey {
                 FOOTERS_IN_MEMORY.release(trailer.footerBytes());
             }
         }
+    }
+
+    /** The files of a source have like footers, and with many files any more bytes than those would fill the link. */
+    private Trailer trailerOf(OpenFile file) {
+        int longest = longestFooterBytes.get();
+        if (longest > 0) {
+            file.readSparingly();
+        }
+        Trailer trailer = longest > 0
+                ? new Trailer(file, Math.min(longest + longest / 4, MOST_GUESSED_BYTES))
+                : new Trailer(file);
+        longestFooterBytes.accumulateAndGet(trailer.footerBytes(), Math::max);
+        return trailer;
     }
 
     /** Nearly always it is that of the file before, which the schema's bytes tell faster than its columns. */

@@ -41,8 +41,8 @@ public final class SpreadSite implements InputSite {
     /** As many as one site reads at once. */
     private static final int LEAST_SHARE = 32;
 
-    /** So that the faster workers take more of a long listing. */
-    private static final int LARGEST_SHARE = 2048;
+    /** So that the faster workers take more of a long listing. A worker waits for a share's last file and for the next share. */
+    private static final int LARGEST_SHARE = 8192;
 
     private static final long LEAST_SHARE_BYTES = 32 << 20;
     private static final long USUAL_BYTES_A_SECOND = 100_000_000;
@@ -118,7 +118,8 @@ public final class SpreadSite implements InputSite {
     }
 
     private int sharesFor(int files) {
-        return Math.max(Math.min(workers().size(), files / LEAST_SHARE), Math.ceilDiv(files, LARGEST_SHARE));
+        int count = Math.max(1, workers().size());
+        return Math.min(count * Math.ceilDiv(files, count * LARGEST_SHARE), files / LEAST_SHARE);
     }
 
     private Survey describe(SurveyRequest request, List<Store.Entry> entries) {

@@ -21,6 +21,9 @@ final class BucketFile implements OpenFile {
     /** A shorter read brings its surroundings, so that a footer and its length, or a head and its mark, take one request. */
     private static final int NEAR_BYTES = 64 << 10;
 
+    /** A scan takes a file up to this size in one request, which costs less than asking for its footer first. */
+    private static final int WHOLE_BYTES = 512 << 10;
+
     private static final int MAX_REQUEST_BYTES = 4 << 20;
     private static final int PARTS_AT_ONCE = 8;
 
@@ -31,15 +34,18 @@ final class BucketFile implements OpenFile {
     private final Window window;
     private final List<SparseCopy> copies = new ArrayList<>();
     private @Nullable Prefetch foreseen;
+    private int nearBytes;
     private long nearStart;
     private byte[] near = {};
 
-    BucketFile(S3Store s3, S3Address address, String version, long size, Window window) {
+    /** @param window that of the scan which will read it, if any */
+    BucketFile(S3Store s3, S3Address address, String version, long size, Optional<Window> window) {
         this.s3 = s3;
         this.address = address;
         this.version = version;
         this.size = size;
-        this.window = window;
+        this.window = window.orElseGet(Window::new);
+        nearBytes = window.isPresent() && size <= WHOLE_BYTES ? WHOLE_BYTES : NEAR_BYTES;
     }
 
     private Download fetch(ByteRange range) {
@@ -59,6 +65,11 @@ final class BucketFile implements OpenFile {
         }
     }
 
+    @Override
+    public void readSparingly() {
+        nearBytes = 0;
+    }
+
     private void forget() {
         if (foreseen != null) {
             foreseen.close();
@@ -73,9 +84,9 @@ final class BucketFile implements OpenFile {
             return;
         }
         long at = foreseen == null ? offset : foreseen.read(offset, target);
-        if (target.hasRemaining() && target.remaining() < NEAR_BYTES && at + target.remaining() <= size) {
-            long start = Math.min(at, Math.max(0, size - NEAR_BYTES));
-            ByteBuffer around = ByteBuffer.allocate((int) Math.min(size, NEAR_BYTES));
+        if (target.hasRemaining() && target.remaining() < nearBytes && at + target.remaining() <= size) {
+            long start = Math.min(at, Math.max(0, size - nearBytes));
+            ByteBuffer around = ByteBuffer.allocate((int) Math.min(size, nearBytes));
             request(start, around);
             nearStart = start;
             near = around.array();
@@ -129,7 +140,7 @@ final class BucketFile implements OpenFile {
         List<ByteRange> merged = ByteRange.merged(ranges, size);
 
         // The scan's own window may be full of later files.
-        try (OpenFile source = new BucketFile(s3, address, version, size, new Window())) {
+        try (OpenFile source = new BucketFile(s3, address, version, size, Optional.empty())) {
             source.foresee(merged.stream().map(List::of).toList());
             copy.write(source, merged);
             return copy.path;

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +32,19 @@ public final class BucketStore implements Store {
     private static final String AFTER_ADDRESS = "\n";
 
     private static final int LISTINGS_CHECKED_AT_ONCE = 8;
+
+    private static final int LEAST_AT_ONCE = 32;
+
+    /** A core keeps so many small requests busy at S3's delay. Each may hold the start of a file, unpacked. */
+    private static final int MOST_AT_ONCE = Math.clamp(
+            Math.min(
+                    64L * Runtime.getRuntime().availableProcessors(),
+                    Runtime.getRuntime().maxMemory() / (16 << 20)),
+            LEAST_AT_ONCE,
+            512);
+
+    /** Its handshake costs as much as many small requests. */
+    private static final int FILES_A_CONNECTION = 16;
 
     private final S3Store s3;
     private final S3Address root;
@@ -116,9 +131,12 @@ public final class BucketStore implements Store {
                 : Stream.concat(names.stream().limit(names.size() - levels), Stream.of(name))
                         .collect(Collectors.joining("/"));
         try {
-            return Lists.map(
-                    s3.list(root.bucket(), prefix),
-                    object -> log + object.address().key().substring(prefix.length()));
+            Set<String> paths = new ConcurrentSkipListSet<>();
+            s3.forEach(
+                    root.bucket(),
+                    prefix,
+                    object -> paths.add(log + object.address().key().substring(prefix.length())));
+            return List.copyOf(paths);
         } catch (ReckonException e) {
             // Credentials may reach no further than the input.
             if (levels == 0 || e.kind().isTransient()) {
@@ -128,18 +146,12 @@ public final class BucketStore implements Store {
         }
     }
 
-    /** It goes by tokens alone. Asked to start after a key, MinIO leaves out folders such as {@code kiel} beside {@code kiel-nord}. */
     private void forEach(String path, Consumer<Entry> action) {
-        String token = null;
-        do {
-            S3Store.Page page = s3.page(root.bucket(), root.folderPrefix() + path, token);
-            for (S3Store.Listed object : page.objects()) {
-                String found =
-                        object.address().key().substring(root.folderPrefix().length());
-                action.accept(new Entry(found, object.bytes(), 0, object.version()));
-            }
-            token = page.next();
-        } while (token != null);
+        String folder = root.folderPrefix();
+        s3.forEach(root.bucket(), folder + path, object -> {
+            String found = object.address().key().substring(folder.length());
+            action.accept(new Entry(found, object.bytes(), 0, object.version()));
+        });
     }
 
     @Override
@@ -173,7 +185,7 @@ public final class BucketStore implements Store {
     public OpenFile open(Entry entry) {
         String[] version = entry.version().split(AFTER_ADDRESS, -1);
         S3Address address = published ? S3Address.parse(version[0]) : root.resolve(entry.path());
-        return new BucketFile(s3, address, version[version.length - 1], entry.bytes(), window.orElseGet(Window::new));
+        return new BucketFile(s3, address, version[version.length - 1], entry.bytes(), window);
     }
 
     @Override
@@ -188,6 +200,11 @@ public final class BucketStore implements Store {
 
     @Override
     public int parallelism() {
-        return 32;
+        return LEAST_AT_ONCE;
+    }
+
+    @Override
+    public int parallelismFor(int files) {
+        return Math.clamp(files / FILES_A_CONNECTION, LEAST_AT_ONCE, MOST_AT_ONCE);
     }
 }

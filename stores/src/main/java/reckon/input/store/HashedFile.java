@@ -7,9 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import reckon.input.Parallel;
 import reckon.parquet.ByteRange;
 import reckon.plan.FileRead;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
 
 /** A file that hashes what is read of it. */
 public final class HashedFile implements OpenFile {
@@ -23,7 +28,7 @@ public final class HashedFile implements OpenFile {
     private final Store.Entry entry;
     private final String stamp;
     private final ReadHash hash;
-    private List<Long> partSizes = List.of();
+    private Future<List<Long>> partSizes = CompletableFuture.completedFuture(List.of());
     private ByteRange cover = NOTHING;
     private long expectedUpTo;
     /** The parts of the cover that the last two calls of {@link #expect} reached over. */
@@ -50,6 +55,7 @@ public final class HashedFile implements OpenFile {
 
     public void finishCover() {
         complete(cover);
+        var _ = Parallel.await(partSizes);
     }
 
     private void complete(ByteRange range) {
@@ -64,14 +70,28 @@ public final class HashedFile implements OpenFile {
         return hash.result(entry.path(), stamp).crc();
     }
 
-    /** Lets its ETag stand in for the bytes that are not read. */
+    /** Lets its ETag stand in for the bytes that are not read. The store is asked while they are read. */
     public void noteParts() {
-        partSizes = file.partSizes();
+        if (ETags.partsOf(entry.version()) > 1) {
+            FutureTask<List<Long>> asking = new FutureTask<>(file::partSizes);
+            partSizes = asking;
+            Thread.ofVirtual().name("input-parts").start(asking);
+        }
     }
 
     public FileRead soFar() {
         FileRead read = hash.result(entry.path(), hasItsStamp() ? stamp : FileRead.NO_STAMP);
-        return partSizes.isEmpty() ? read : read.inParts(partSizes);
+        List<Long> sizes = knownPartSizes();
+        return sizes.isEmpty() ? read : read.inParts(sizes);
+    }
+
+    /** A scan that has stopped early can do without them. */
+    private List<Long> knownPartSizes() {
+        try {
+            return partSizes.isCancelled() ? List.of() : Parallel.await(partSizes);
+        } catch (ReckonException e) {
+            return List.of();
+        }
     }
 
     /** A stamp vouches only for what was read between two sights of it. */
@@ -159,6 +179,7 @@ public final class HashedFile implements OpenFile {
 
     @Override
     public void close() {
+        partSizes.cancel(true);
         file.close();
     }
 }

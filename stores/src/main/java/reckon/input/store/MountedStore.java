@@ -145,6 +145,14 @@ final class MountedStore implements Store {
         return stores.values().stream().mapToInt(Store::parallelism).max().orElseThrow();
     }
 
+    @Override
+    public int parallelismFor(int files) {
+        return stores.values().stream()
+                .mapToInt(store -> store.parallelismFor(files))
+                .max()
+                .orElseThrow();
+    }
+
     private Store storeOf(String path) {
         return Objects.requireNonNull(stores.get(mounts.nameOf(path)));
     }

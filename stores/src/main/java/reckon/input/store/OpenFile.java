@@ -13,7 +13,7 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
     boolean isVersioned();
 
-    /** Asks the store for the size of each part in which this version was uploaded. None unless it has several, and tells all. */
+    /** Asks the store for the size of each part in which this version was uploaded. None unless it has several, and tells them. Any thread may call it. */
     default List<Long> partSizes() {
         return List.of();
     }
@@ -35,6 +35,9 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
      * call's still matter.
      */
     default void expect(List<ByteRange> ranges) {}
+
+    /** Says that the bytes around a read will not be needed. */
+    default void readSparingly() {}
 
     /** Says that what is expected from now on will not be read again while the machine could cache it. */
     default void bypassCache() {}

@@ -159,4 +159,9 @@ public interface Store {
 
     /** How many files it pays to survey at once. */
     int parallelism();
+
+    /** The same for so many files, which may be worth more connections. */
+    default int parallelismFor(int files) {
+        return parallelism();
+    }
 }

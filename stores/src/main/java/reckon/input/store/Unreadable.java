@@ -42,7 +42,7 @@ public record Unreadable(String path, ReckonException.Kind kind, String message,
             Runnable onFile,
             List<Unreadable> others) {
         SortedMap<String, Unreadable> failed = new ConcurrentSkipListMap<>();
-        List<Optional<T>> results = Parallel.map(entries, store.parallelism(), entry -> {
+        List<Optional<T>> results = Parallel.map(entries, store.parallelismFor(entries.size()), entry -> {
             Optional<T> result = unless(entry.path(), () -> read.apply(entry), copy -> failed.put(copy.path(), copy));
             onFile.run();
             return result;
