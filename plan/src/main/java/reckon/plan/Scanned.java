@@ -6,8 +6,15 @@ import java.util.List;
  * What one scan of one task learned of a source of input.
  *
  * @param isSample no result rests on it, so it is no part of the run's record
+ * @param fetchedBytes of the input and of stored work
+ * @param reusedFiles those of the source's files, by index, of which it has read stored rows
  */
-public record Scanned(int source, List<FileRead> reads, boolean isSample) {
+public record Scanned(
+        int source, List<FileRead> reads, boolean isSample, long fetchedBytes, List<Integer> reusedFiles) {
+    public Scanned(int source, List<FileRead> reads, boolean isSample) {
+        this(source, reads, isSample, 0, List.of());
+    }
+
     public Scanned(int source, List<FileRead> reads) {
         this(source, reads, false);
     }
@@ -18,6 +25,21 @@ public record Scanned(int source, List<FileRead> reads, boolean isSample) {
     }
 
     public Scanned asSample() {
-        return new Scanned(source, reads, true);
+        return new Scanned(source, reads, true, fetchedBytes, reusedFiles);
+    }
+
+    /** For a run that takes over another's result. */
+    public Scanned withoutCosts() {
+        return new Scanned(source, reads, isSample);
+    }
+
+    /** With what the same scan has read elsewhere. */
+    public Scanned and(Scanned other) {
+        return new Scanned(
+                source,
+                Lists.join(reads, other.reads),
+                isSample,
+                fetchedBytes + other.fetchedBytes,
+                Lists.join(reusedFiles, other.reusedFiles));
     }
 }

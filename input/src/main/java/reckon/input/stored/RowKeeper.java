@@ -1,0 +1,125 @@
+package reckon.input.stored;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.Pages;
+import reckon.input.scan.Scanner;
+import reckon.input.store.ReadHash;
+import reckon.input.store.Stamps;
+import reckon.plan.FileRead;
+import reckon.plan.Source;
+import reckon.plan.Split;
+import reckon.work.Bundle;
+import reckon.work.Shelf;
+
+/** Puts the rows of each split that a scan finishes into a bundle. The scan must be exactly the source's stable one. */
+public final class RowKeeper implements Scanner.Listener {
+    /** So that the first few rows do not decide. */
+    private static final int SLACK_BYTES = 64 << 10;
+
+    public enum Verdict {
+        STORED,
+        /** It has changed while it was read, or so shortly before that its stamp might not show another change. */
+        TOO_YOUNG,
+        /** Its rows would save too little, or do not fit in memory. */
+        TOO_LARGE,
+        /** A step after the scan had to excuse a line, or the file has copies. */
+        UNFIT
+    }
+
+    /** @param bytes on the shelf */
+    public record Kept(Split split, Verdict verdict, long rows, long bytes, long fetchedBytes) {}
+
+    private final Source source;
+    private final RowNames names;
+    private final Bundle bundle;
+    private final int leastSaving;
+    private final Consumer<Kept> onSplit;
+    private final Instant start = Instant.now();
+    private List<byte[]> pages = new ArrayList<>();
+    private long rows;
+    private long bytes;
+    private @Nullable Verdict refusal;
+    private boolean hasStopped;
+
+    /**
+     * To be made before the scan opens a file.
+     *
+     * @param leastSaving how many times smaller than what was read the rows must be
+     */
+    public RowKeeper(Shelf shelf, String root, Source source, Path scratch, int leastSaving, Consumer<Kept> onSplit) {
+        this.source = source;
+        this.leastSaving = leastSaving;
+        this.onSplit = onSplit;
+        names = new RowNames(shelf, root, source);
+        bundle = shelf.create(names.group(), scratch);
+    }
+
+    /** For the caller to finish or close. */
+    public Bundle bundle() {
+        return bundle;
+    }
+
+    @Override
+    public void rows(Split split, Batch batch, long inputRows) {
+        if (refusal != null || hasStopped) {
+            return;
+        }
+        pages.add(Pages.encode(batch));
+        rows += batch.rows();
+        bytes += pages.getLast().length;
+        Source.PinnedFile file = source.files().get(split.file());
+        double inputBytes = (double) file.bytes() * inputRows / Math.max(1, file.rows());
+        if (bytes > StoredSplit.MOST_BYTES - SLACK_BYTES || bytes > inputBytes / leastSaving + SLACK_BYTES) {
+            refuse(Verdict.TOO_LARGE);
+        }
+    }
+
+    /** The scan may have passed a line only because of what this run does with it, in any split that is still open. */
+    public void stop() {
+        hasStopped = true;
+    }
+
+    private void refuse(Verdict why) {
+        refusal = why;
+        pages = new ArrayList<>();
+    }
+
+    @Override
+    public void finished(Split split, FileRead read, long inputRows) {
+        long readBytes = ReadHash.bytesOf(read);
+        Verdict verdict = judge(split, read, readBytes);
+        byte[] entry = verdict == Verdict.STORED ? new StoredSplit(inputRows, read, pages).encode() : new byte[0];
+        if (verdict == Verdict.STORED) {
+            bundle.add(
+                    names.of(split.file(), read.stamp(), split.firstPiece()),
+                    entry,
+                    StoredSplit.countOf(rows, split.endPiece()));
+        }
+        onSplit.accept(new Kept(split, verdict, rows, entry.length, readBytes));
+        forget();
+    }
+
+    private Verdict judge(Split split, FileRead read, long readBytes) {
+        if (hasStopped || !names.suits(split.file()) || split.endPiece() <= split.firstPiece()) {
+            return Verdict.UNFIT;
+        }
+        if (refusal != null || bytes > readBytes / leastSaving) {
+            return Verdict.TOO_LARGE;
+        }
+        return Stamps.vouchesFrom(start, names.placeOf(split.file()), read.stamp()) ? Verdict.STORED : Verdict.TOO_YOUNG;
+    }
+
+    /** Drops the rows of a split that has not been finished. */
+    public void forget() {
+        pages = new ArrayList<>();
+        rows = 0;
+        bytes = 0;
+        refusal = null;
+    }
+}

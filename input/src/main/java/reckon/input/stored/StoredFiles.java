@@ -1,0 +1,94 @@
+package reckon.input.stored;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import reckon.input.Parallel;
+import reckon.plan.Lists;
+import reckon.plan.ShelfHints;
+import reckon.plan.Source;
+import reckon.work.Entry;
+import reckon.work.Name;
+import reckon.work.Shelf;
+
+/** What the shelf has of the rows of a source's files, for the leader. */
+public final class StoredFiles {
+    private static final int FILES_A_THREAD = 2048;
+
+    /**
+     * The rows of some pieces of a file. A split can use them only if it has all of those pieces, and begins where a part does.
+     *
+     * @param rows that have passed the stable filter
+     */
+    public record Part(int firstPiece, int endPiece, String bundle, long offset, int bytes, long rows) {}
+
+    private final Source source;
+    private final List<List<Part>> parts;
+
+    private StoredFiles(Source source, List<List<Part>> parts) {
+        this.source = source;
+        this.parts = parts;
+    }
+
+    /** It blocks for one listing, and for the indexes that this process has not seen. Without a stable scan it finds nothing. */
+    public static StoredFiles find(Shelf shelf, String root, Source source) {
+        int files = source.files().size();
+        Map<Name, Entry> index = source.stable() == null || files == 0
+                ? Map.of()
+                : shelf.index(new RowNames(shelf, root, source).group());
+        if (index.isEmpty()) {
+            return new StoredFiles(source, Collections.nCopies(files, List.of()));
+        }
+        List<List<Integer>> slices = IntStream.range(0, files)
+                .boxed()
+                .gather(Gatherers.windowFixed(FILES_A_THREAD))
+                .toList();
+        return new StoredFiles(
+                source,
+                Parallel.map(slices, Runtime.getRuntime().availableProcessors(), slice -> {
+                            RowNames names = new RowNames(shelf, root, source);
+                            return Lists.map(slice, file -> partsIn(index, names, source, file));
+                        })
+                        .stream()
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    /** Those that follow one another from the file's start. */
+    private static List<Part> partsIn(Map<Name, Entry> index, RowNames names, Source source, int file) {
+        List<Part> found = new ArrayList<>(1);
+        names.stampOf(file).ifPresent(stamp -> {
+            for (int piece = 0; piece < source.files().get(file).pieces(); piece = found.getLast().endPiece()) {
+                Entry entry = index.get(names.of(file, stamp, piece));
+                if (entry == null) {
+                    return;
+                }
+                found.add(new Part(
+                        piece,
+                        StoredSplit.endPieceOf(entry),
+                        entry.bundle(),
+                        entry.offset(),
+                        entry.bytes(),
+                        StoredSplit.rowsOf(entry)));
+            }
+        });
+        return found;
+    }
+
+    /** In the order of their pieces, from the first on. */
+    public List<Part> partsOf(int file) {
+        return parts.get(file);
+    }
+
+    public boolean isWhole(int file) {
+        return !partsOf(file).isEmpty()
+                && partsOf(file).getLast().endPiece() >= source.files().get(file).pieces();
+    }
+
+    public ShelfHints hints() {
+        return ShelfHints.of(Lists.map(parts, own -> Lists.distinct(Lists.map(own, Part::bundle))));
+    }
+}

@@ -1,0 +1,140 @@
+package reckon.task;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.RowFilter;
+import reckon.input.scan.Scanner;
+import reckon.input.store.PageCache;
+import reckon.input.stored.RowKeeper;
+import reckon.input.stored.StoredScan;
+import reckon.plan.Column;
+import reckon.plan.Lists;
+import reckon.plan.Rel;
+import reckon.plan.Scanned;
+import reckon.plan.Source;
+import reckon.plan.Split;
+import reckon.work.Shelf;
+
+/** One scan of one task: the stored rows of its splits, and then the files that have none, whose rows it stores if that is cheap. */
+final class TaskScan implements BatchStream {
+    /** Rows of an eighth of the bytes cost about a twentieth of the scan: see journal/stored-rows.md. */
+    private static final int LEAST_SAVING = 8;
+
+    private final Task task;
+    private final Attempt attempt;
+    private final Rel.Scan scan;
+    private final Source source;
+    private final List<RowFilter> filters;
+    private final List<Column> layout;
+    private final BatchStream rows;
+    private @Nullable StoredScan stored;
+    private @Nullable Scanner scanner;
+    private @Nullable RowKeeper keeper;
+
+    /** @param layout those of the scan's columns that it gives */
+    TaskScan(Task task, Rel.Scan scan, List<RowFilter> filters, List<Column> layout) {
+        this.task = task;
+        this.scan = scan;
+        this.filters = filters;
+        this.layout = layout;
+        attempt = task.attempt();
+        source = attempt.plan().sources().get(scan.source());
+        List<Split> splits = attempt.stage().splits().get(attempt.task());
+        rows = Optional.of(source)
+                .filter(_ -> source.hints() != null)
+                .flatMap(_ -> StableUse.of(source, scan.columns(), filters, layout))
+                .map(use -> reusing(use, splits))
+                .orElseGet(() -> open(splits, layout, filters));
+    }
+
+    private BatchStream reusing(StableUse use, List<Split> splits) {
+        Shelf shelf = task.shelf();
+        List<Column> tested = Layouts.union(layout, Filters.reads(use.further()));
+        StoredScan found = new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested));
+        stored = found;
+        return Streams.followedBy(
+                Filters.apply(use.further(), task.whileWanted(found), tested, layout),
+                Streams.lazy(() -> use.isWorthStoring() && hashesAll()
+                        ? storing(shelf, use, found.rest())
+                        : open(found.rest(), layout, filters)));
+    }
+
+    private BatchStream storing(Shelf shelf, StableUse use, List<Split> splits) {
+        RowKeeper own = new RowKeeper(
+                shelf, attempt.rootOf(scan.source()), source, task.slot().scratch(), LEAST_SAVING, this::judge);
+        keeper = own;
+        Scanner all = open(splits, use.columns(), Lists.map(filters, filter -> Filters.watched(filter, own::stop)));
+        all.tell(own);
+        return Streams.pick(all, use.columns(), layout);
+    }
+
+    /** A source's files are alike, so one that is too large spares the others the attempt. */
+    private void judge(RowKeeper.Kept kept) {
+        if (kept.verdict() == RowKeeper.Verdict.TOO_LARGE && keeper != null && keeper.bundle().bytes() == 0) {
+            keeper.stop();
+        }
+    }
+
+    private Scanner open(List<Split> splits, List<Column> columns, List<RowFilter> tests) {
+        List<Column> read = Layouts.union(layout, Filters.reads(filters));
+        Sharing sharing = task.sharing();
+        Scanner opened = Scanner.open(
+                attempt.rootOf(scan.source()),
+                source,
+                splits,
+                columns,
+                tests,
+                (query, types) -> task.slot().database().query(query, types),
+                sharing.decideOnce(
+                        sharing.key(Boolean.class, scan, List.of(), read), () -> PageCache.canKeep(source, read)));
+        if (!hashesAll()) {
+            opened.hashOnlyWhatItDecodes();
+        }
+        scanner = opened;
+        return opened;
+    }
+
+    private boolean hashesAll() {
+        Sharing sharing = task.sharing();
+        return sharing.decideOnce(
+                sharing.key(Boolean.class, scan, scan.columns(), List.of()),
+                () -> new Coverage(attempt.plan(), scan.source()).restsOn(attempt.stage()));
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        return rows.next();
+    }
+
+    Source source() {
+        return source;
+    }
+
+    /** The rows read or skipped so far, before any filter. */
+    long inputRows() {
+        return (stored == null ? 0 : stored.inputRows()) + (scanner == null ? 0 : scanner.inputRows());
+    }
+
+    Scanned scanned() {
+        Scanned ofFiles = scanner == null ? new Scanned(scan.source(), List.of()) : scanner.scanned(scan.source());
+        return stored == null ? ofFiles : stored.scanned(scan.source()).and(ofFiles);
+    }
+
+    /** The splits that it has finished are sound, even if the task has failed. */
+    @Override
+    public void close() {
+        try {
+            if (scanner != null) {
+                scanner.close();
+            }
+        } finally {
+            if (keeper != null) {
+                keeper.bundle().finishSoon();
+                keeper = null;
+            }
+        }
+    }
+}
