@@ -1,5 +1,7 @@
 package reckon.columns;
 
+import reckon.plan.Expr;
+import java.util.Optional;
 import java.util.List;
 import reckon.plan.Column;
 
@@ -13,6 +15,11 @@ public interface RowFilter {
      * @param batch has exactly {@link #columns}
      */
     int select(Batch batch, int[] selected);
+
+    /** The term that it tests, if it is known to be just that. */
+    default Optional<Expr> predicate() {
+        return Optional.empty();
+    }
 
     /** Whether the plan alone says what it passes. One that is made from the rows of a join does not. */
     default boolean isFixed() {

@@ -15,7 +15,7 @@ public final class RowFilters {
         List<Column> columns = List.copyOf(predicate.reads());
         return new PredicateCompiler(columns, false)
                 .compile(predicate, true)
-                .map(mask -> new Compiled(columns, mask, new BoundsTests(columns).compile(predicate)));
+                .map(mask -> new Compiled(predicate, columns, mask, new BoundsTests(columns).compile(predicate)));
     }
 
     /** The same, with arithmetic too. It throws {@link ArithmeticException} for a batch that only DuckDB can test. */
@@ -23,10 +23,15 @@ public final class RowFilters {
         List<Column> columns = List.copyOf(predicate.reads());
         return new PredicateCompiler(columns, true)
                 .compile(predicate, true)
-                .map(mask -> new Compiled(columns, mask, _ -> true));
+                .map(mask -> new Compiled(predicate, columns, mask, _ -> true));
     }
 
-    private record Compiled(List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {
+    private record Compiled(Expr term, List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {
+        @Override
+        public Optional<Expr> predicate() {
+            return Optional.of(term);
+        }
+
         @Override
         public boolean isFixed() {
             return true;

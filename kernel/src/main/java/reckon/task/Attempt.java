@@ -1,5 +1,7 @@
 package reckon.task;
 
+import java.util.function.Supplier;
+import reckon.work.Shelf;
 import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
 import reckon.plan.SourceSpec;
@@ -9,7 +11,11 @@ import reckon.plan.TaskPorts;
 import reckon.warehouse.Warehouse;
 
 /** One attempt at one task. */
-record Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports) {
+record Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports, Supplier<Shelf> shelf) {
+    Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports) {
+        this(plan, run, stage, task, name, ports, () -> Shelf.of(run));
+    }
+
     void checkWanted() {
         if (ports.isCancelled()) {
             throw new ReckonException(ReckonException.Kind.TRANSIENT, "The attempt was cancelled");

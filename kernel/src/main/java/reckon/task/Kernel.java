@@ -1,5 +1,7 @@
 package reckon.task;
 
+import java.util.function.Function;
+import reckon.work.Shelf;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +30,7 @@ public final class Kernel implements AutoCloseable {
     private final MemorySplit memory;
     private final BroadcastCache broadcasts;
     private final FoldRoom folds;
+    private final Function<RunSettings, Shelf> shelves;
     private final List<Slot> slots = new ArrayList<>();
     private final Deque<Slot> idle = new ConcurrentLinkedDeque<>();
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
@@ -38,8 +41,14 @@ public final class Kernel implements AutoCloseable {
      * @param scratch a folder of its own, for rows that do not fit in memory
      * @param slots how many tasks may run at once
      */
-    @SuppressWarnings("FutureReturnValueIgnored") // The watcher runs until it is shut down.
     public Kernel(Path scratch, int slots, MemorySplit memory) {
+        this(scratch, slots, memory, Shelf::of);
+    }
+
+    /** @param shelves gives a run's stored work */
+    @SuppressWarnings("FutureReturnValueIgnored") // The watcher runs until it is shut down.
+    public Kernel(Path scratch, int slots, MemorySplit memory, Function<RunSettings, Shelf> shelves) {
+        this.shelves = shelves;
         this.scratch = scratch;
         this.memory = memory;
         this.folds = new FoldRoom(memory.operatorBytesPerSlot() * slots);
@@ -71,7 +80,7 @@ public final class Kernel implements AutoCloseable {
             throw new IllegalStateException("More than " + slots.size() + " tasks were started at once");
         }
         try {
-            Attempt identity = new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports);
+            Attempt identity = new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports, () -> shelves.apply(run));
             return StepRunner.run(
                     identity, slot, new MemoryBudget(memory.operatorBytesPerSlot(), folds::charge), broadcasts);
         } finally {

@@ -5,8 +5,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import reckon.columns.BatchStream;
 import reckon.columns.RowFilter;
-import reckon.input.scan.Scanner;
-import reckon.input.store.PageCache;
 import reckon.operators.KeyBits;
 import reckon.operators.RankBounds;
 import reckon.operators.Sieve;
@@ -14,7 +12,6 @@ import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
-import reckon.plan.Source;
 import reckon.plan.Stage;
 import reckon.plan.TopRanks;
 
@@ -143,27 +140,9 @@ record Selections(Task task, Operators operators) {
     }
 
     private BatchStream scan(Rel.Scan scan, List<RowFilter> filters, List<Column> wanted) {
-        Attempt attempt = task.attempt();
         List<Column> layout = Layouts.only(scan.columns(), wanted);
-        Source source = attempt.plan().sources().get(scan.source());
-        List<Column> read = Layouts.union(layout, Filters.reads(filters));
-        Sharing sharing = task.sharing();
-        boolean cached = sharing.decideOnce(
-                sharing.key(Boolean.class, scan, List.of(), read), () -> PageCache.canKeep(source, read));
-        Scanner scanner = Scanner.open(
-                attempt.rootOf(scan.source()),
-                source,
-                attempt.stage().splits().get(attempt.task()),
-                layout,
-                filters,
-                (query, types) -> task.slot().database().query(query, types),
-                cached);
-        if (!sharing.decideOnce(
-                sharing.key(Boolean.class, scan, scan.columns(), List.of()),
-                () -> new Coverage(attempt.plan(), scan.source()).restsOn(attempt.stage()))) {
-            scanner.hashOnlyWhatItDecodes();
-        }
-        task.add(scanner, scan.source());
+        TaskScan scanner = new TaskScan(task, scan, filters, layout);
+        task.add(scanner);
         return Streams.pick(task.whileWanted(scanner), layout, wanted);
     }
 }

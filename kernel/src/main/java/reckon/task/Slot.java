@@ -27,7 +27,7 @@ final class Slot {
     private static final String SPILL_FOLDER = "duckdb";
 
     /** The planner has placed every predicate, and one that DuckDB moved could meet a row on which it raises. */
-    private static final String DISABLED_OPTIMIZERS = Databases.PLANNED_SQL_DISABLES
+    static final String DISABLED_OPTIMIZERS = Databases.PLANNED_SQL_DISABLES
             + ",filter_pushdown,filter_pullup,cte_filter_pusher,reorder_filter,join_filter_pushdown,projection_pullup"
             + ",projection_placement,statistics_propagation,compressed_materialization,partial_aggregate_pushdown"
             + ",distinct_aggregate_rewrite,aggregate_reuse";

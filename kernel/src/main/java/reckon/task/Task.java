@@ -1,14 +1,13 @@
 package reckon.task;
 
+import reckon.work.Shelf;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
-import reckon.input.scan.Scanner;
 import reckon.operators.Numbering;
 import reckon.plan.Fold;
 import reckon.plan.Rel;
@@ -24,9 +23,7 @@ final class Task implements AutoCloseable {
     private final JoinRoom joinRoom;
     private final Sharing sharing;
     private final Steps steps;
-    /** Each with the index of its source. */
-    private final Map<Scanner, Integer> scanners = new LinkedHashMap<>();
-
+    private final List<TaskScan> scans = new ArrayList<>();
     private final List<Numbering> numberings = new ArrayList<>();
     private @Nullable String failedStep;
 
@@ -94,8 +91,12 @@ final class Task implements AutoCloseable {
         return budget.hold(slot);
     }
 
-    void add(Scanner scanner, int source) {
-        scanners.put(scanner, source);
+    Shelf shelf() {
+        return attempt.shelf().get();
+    }
+
+    void add(TaskScan scan) {
+        scans.add(scan);
     }
 
     void add(Numbering numbering) {
@@ -133,23 +134,18 @@ final class Task implements AutoCloseable {
 
     TaskReport report(List<TaskReport.Sent> sent) {
         return new TaskReport(
-                scanners.entrySet().stream()
-                        .filter(scan ->
-                                !(attempt.plan().sources().get(scan.getValue()).spec() instanceof SourceSpec.Claimed))
-                        .mapToLong(scan -> scan.getKey().inputRows())
+                scans.stream()
+                        .filter(scan -> !(scan.source().spec() instanceof SourceSpec.Claimed))
+                        .mapToLong(TaskScan::inputRows)
                         .sum(),
                 List.copyOf(sent),
                 List.of(),
                 numberings.stream()
                         .flatMap(numbering -> numbering.drawn().stream())
                         .toList(),
-                scanners.entrySet().stream()
-                        .filter(scan -> !attempt.plan()
-                                .sources()
-                                .get(scan.getValue())
-                                .spec()
-                                .published())
-                        .map(scan -> scan.getKey().scanned(scan.getValue()))
+                scans.stream()
+                        .filter(scan -> !scan.source().spec().published())
+                        .map(TaskScan::scanned)
                         .map(scan -> attempt.stage().onlySamples() ? scan.asSample() : scan)
                         .toList(),
                 budget.spilledBytes() + slot.spilledBytes());
@@ -158,7 +154,7 @@ final class Task implements AutoCloseable {
     @Override
     public void close() {
         try (budget) {
-            scanners.keySet().forEach(Scanner::close);
+            scans.forEach(TaskScan::close);
         } finally {
             slot.end();
         }

@@ -33,6 +33,7 @@ final class TaskScan implements BatchStream {
     private @Nullable StoredScan stored;
     private @Nullable Scanner scanner;
     private @Nullable RowKeeper keeper;
+    private int keptSplits;
 
     /** @param layout those of the scan's columns that it gives */
     TaskScan(Task task, Rel.Scan scan, List<RowFilter> filters, List<Column> layout) {
@@ -73,7 +74,8 @@ final class TaskScan implements BatchStream {
 
     /** A source's files are alike, so one that is too large spares the others the attempt. */
     private void judge(RowKeeper.Kept kept) {
-        if (kept.verdict() == RowKeeper.Verdict.TOO_LARGE && keeper != null && keeper.bundle().bytes() == 0) {
+        keptSplits += kept.verdict() == RowKeeper.Verdict.STORED ? 1 : 0;
+        if (kept.verdict() == RowKeeper.Verdict.TOO_LARGE && keeper != null && keptSplits == 0) {
             keeper.stop();
         }
     }
@@ -120,7 +122,7 @@ final class TaskScan implements BatchStream {
 
     Scanned scanned() {
         Scanned ofFiles = scanner == null ? new Scanned(scan.source(), List.of()) : scanner.scanned(scan.source());
-        return stored == null ? ofFiles : stored.scanned(scan.source()).and(ofFiles);
+        return stored == null ? ofFiles : stored.scanned(scan.source()).and(ofFiles, stored.rest().size() == keptSplits);
     }
 
     /** The splits that it has finished are sound, even if the task has failed. */

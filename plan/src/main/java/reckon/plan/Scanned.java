@@ -8,11 +8,12 @@ import java.util.List;
  * @param isSample no result rests on it, so it is no part of the run's record
  * @param fetchedBytes of the input and of stored work
  * @param reusedFiles those of the source's files, by index, of which it has read stored rows
+ * @param isShelved whether all of its rows are stored work, or on their way there
  */
 public record Scanned(
-        int source, List<FileRead> reads, boolean isSample, long fetchedBytes, List<Integer> reusedFiles) {
+        int source, List<FileRead> reads, boolean isSample, long fetchedBytes, List<Integer> reusedFiles, boolean isShelved) {
     public Scanned(int source, List<FileRead> reads, boolean isSample) {
-        this(source, reads, isSample, 0, List.of());
+        this(source, reads, isSample, 0, List.of(), false);
     }
 
     public Scanned(int source, List<FileRead> reads) {
@@ -25,21 +26,17 @@ public record Scanned(
     }
 
     public Scanned asSample() {
-        return new Scanned(source, reads, true, fetchedBytes, reusedFiles);
-    }
-
-    /** For a run that takes over another's result. */
-    public Scanned withoutCosts() {
-        return new Scanned(source, reads, isSample);
+        return new Scanned(source, reads, true, fetchedBytes, reusedFiles, isShelved);
     }
 
     /** With what the same scan has read elsewhere. */
-    public Scanned and(Scanned other) {
+    public Scanned and(Scanned other, boolean areShelved) {
         return new Scanned(
                 source,
                 Lists.join(reads, other.reads),
                 isSample,
                 fetchedBytes + other.fetchedBytes,
-                Lists.join(reusedFiles, other.reusedFiles));
+                Lists.join(reusedFiles, other.reusedFiles),
+ areShelved);
     }
 }

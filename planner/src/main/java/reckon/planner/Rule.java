@@ -60,7 +60,9 @@ public enum Rule {
     /** Does not wait for a round whose values are functions of the admitted input. */
     SKIP_DETERMINED_ROUNDS,
     /** Plans a running pipeline again where its counts are far from the estimates. */
-    REVISE_PLANS;
+    REVISE_PLANS,
+    /** Uses the work that other runs and preparations have stored, and stores its own where that is cheap. */
+    REUSE;
 
     /** The rule that {@code --without} names. */
     public static Rule named(String label) {

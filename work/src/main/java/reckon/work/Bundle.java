@@ -33,6 +33,11 @@ public interface Bundle extends AutoCloseable {
         }
     }
 
+    /** Likewise, but it does not wait for a store that is far away. Nothing else may be called after it, not even {@link #close}. */
+    default void finishSoon() {
+        var _ = finishOrDrop();
+    }
+
     /** Drops what was not finished. */
     @Override
     void close();

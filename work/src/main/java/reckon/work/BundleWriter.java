@@ -1,5 +1,6 @@
 package reckon.work;
 
+import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,9 @@ import reckon.plan.ReckonException;
 /** Gathers a bundle in memory, and in a local file once it is large. */
 final class BundleWriter implements Bundle {
     private static final int MEMORY_BYTES = 1 << 20;
+
+    /** A store that falls so far behind gets no more, since each upload holds memory or disk. */
+    private static final Semaphore UPLOADS = new Semaphore(Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
 
     private final ShelfObjects objects;
     private final Name group;
@@ -64,6 +68,23 @@ final class BundleWriter implements Bundle {
         } catch (IOException e) {
             throw ReckonException.of("store work", e);
         } finally {
+            close();
+        }
+    }
+
+    @Override
+    public void finishSoon() {
+        if (entries.isEmpty() || !objects.isFar()) {
+            Bundle.super.finishSoon();
+        } else if (UPLOADS.tryAcquire()) {
+            Thread.ofPlatform().name("shelf-upload").daemon().start(() -> {
+                try {
+                    Bundle.super.finishSoon();
+                } finally {
+                    UPLOADS.release();
+                }
+            });
+        } else {
             close();
         }
     }

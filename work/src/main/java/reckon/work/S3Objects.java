@@ -11,6 +11,11 @@ import reckon.s3.S3Store;
 /** A shelf under a prefix of a bucket. */
 record S3Objects(S3Store store, S3Address root) implements ShelfObjects {
     @Override
+    public boolean isFar() {
+        return true;
+    }
+
+    @Override
     public List<String> list(String group) {
         return store.list(root.bucket(), root.folderPrefix() + (group.isEmpty() ? "" : group + "/")).stream()
                 .map(object ->

@@ -1,5 +1,6 @@
 package reckon.work;
 
+import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
@@ -52,7 +53,12 @@ public interface Shelf {
     Scope scope();
 
     default Name name(Record parts) {
-        return Name.of(scope(), parts);
+        return name(parts, UnaryOperator.identity());
+    }
+
+    /** As {@link Name#of}. */
+    default Name name(Record parts, UnaryOperator<Object> standIn) {
+        return Name.of(scope(), parts, standIn);
     }
 
     /** All of a group, for the leader: one listing, and one request for each bundle that this process has not seen. Of equal names the newest counts. */

@@ -6,6 +6,11 @@ import java.util.List;
 
 /** The objects of a shelf, by paths of the form {@code group/bundle}. Calls may also fail by a {@link reckon.plan.ReckonException}. */
 interface ShelfObjects {
+    /** Whether a request takes tens of milliseconds. */
+    default boolean isFar() {
+        return false;
+    }
+
     /** @param group empty for all */
     List<String> list(String group) throws IOException;
 

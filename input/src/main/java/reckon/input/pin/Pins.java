@@ -190,6 +190,10 @@ public final class Pins {
         return copiesOf(source).map(Pinning.Copies::stamps);
     }
 
+    public boolean takesAnyCopy() {
+        return index().copies().anyWillDo();
+    }
+
     private List<Long> readableTimesOf(int file) {
         Pinning.Copies copies = index().copies();
         Long vouched = copies.vouched().get(file);

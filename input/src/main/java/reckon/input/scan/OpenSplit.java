@@ -29,6 +29,7 @@ final class OpenSplit implements FileRows {
 
     private final List<Column> columns;
     private final Queries queries;
+    private final Split split;
     private final Pin pin;
     private final HashedFile file;
     private final FileRows stored;
@@ -52,6 +53,7 @@ final class OpenSplit implements FileRows {
             boolean hashesAll) {
         this.columns = selection.columns();
         this.queries = queries;
+        this.split = split;
         pin = opened.pin();
         file = opened.file();
         storedIndexes = new int[columns.size()];
@@ -145,6 +147,10 @@ final class OpenSplit implements FileRows {
             constants[column] = constant;
         }
         return Vectors.repeat(constant, 0, count);
+    }
+
+    Split split() {
+        return split;
     }
 
     /** To be called after its last row. */

@@ -1,5 +1,6 @@
 package reckon.input.scan;
 
+import reckon.input.store.ReadHash;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +27,15 @@ public final class Scanner implements BatchStream {
     /** Windows grow as the filters prove selective, so that about this many rows pass. */
     private static final int BATCH_ROWS = 1 << 14;
 
+    /** Is told what the scan gives, split by split. */
+    public interface Listener {
+        /** @param inputRows those of the split that have been read or skipped so far */
+        void rows(Split split, Batch batch, long inputRows);
+
+        /** The split has been read to its end without a fault. */
+        void finished(Split split, FileRead read, long inputRows);
+    }
+
     private final SplitQueue splits;
     private final Selection selection;
     private final Workspace workspace = Workspace.acquire();
@@ -38,6 +48,8 @@ public final class Scanner implements BatchStream {
     private long inputRows;
     private long passedRows;
     private long skippedRows;
+    private long rowsOfSplit;
+    private @Nullable Listener listener;
 
     public Scanner(
             Store store, Source source, List<Split> splits, Selection selection, Queries queries, boolean cached) {
@@ -95,6 +107,11 @@ public final class Scanner implements BatchStream {
         hashesAll = false;
     }
 
+    /** To be called before the first batch. */
+    public void tell(Listener other) {
+        listener = other;
+    }
+
     /** The rows read or skipped so far, before any filter. */
     public long inputRows() {
         return inputRows + skippedRows;
@@ -104,7 +121,8 @@ public final class Scanner implements BatchStream {
     public Scanned scanned(int index) {
         // A scan under a limit stops in the middle of a split.
         Stream<FileRead> unfinished = Stream.ofNullable(current).map(OpenSplit::hashed);
-        return new Scanned(index, Stream.concat(reads.stream(), unfinished).toList());
+        List<FileRead> all = Stream.concat(reads.stream(), unfinished).toList();
+        return new Scanned(index, all, false, all.stream().mapToLong(ReadHash::bytesOf).sum(), List.of(), false);
     }
 
     @Override
@@ -138,7 +156,15 @@ public final class Scanner implements BatchStream {
         }
         inputRows += rows;
         passedRows += batch == null ? 0 : batch.rows();
+        rowsOfSplit += rows;
+        if (listener != null && batch != null) {
+            listener.rows(split.split(), batch, rowsOfSplit + split.skippedRows());
+        }
         if (rows == 0) {
+            if (listener != null) {
+                listener.finished(split.split(), reads.getLast(), rowsOfSplit + split.skippedRows());
+            }
+            rowsOfSplit = 0;
             skippedRows += split.skippedRows();
             current = null;
             splits.moveOn();

@@ -124,6 +124,6 @@ public final class StoredScan implements BatchStream {
 
     /** As if it had read the files itself. */
     public Scanned scanned(int source) {
-        return new Scanned(source, List.copyOf(reads), false, fetchedBytes, List.copyOf(files));
+        return new Scanned(source, List.copyOf(reads), false, fetchedBytes, List.copyOf(files), true);
     }
 }
