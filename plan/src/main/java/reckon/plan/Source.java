@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
  * The pinned files behind one {@link SourceSpec}, sorted by path, and the columns that they share.
  *
  * @param stable set by the planner; null if no stored rows may stand for its files
+ * @param hints set by the leader; null if its scans neither read stored rows nor store any
  */
 public record Source(
         SourceSpec spec,
         List<Field> fields,
         List<PinnedFile> files,
         Pinning pinning,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StableScan stable) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StableScan stable,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShelfHints hints) {
     public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
-        this(spec, fields, files, pinning, null);
+        this(spec, fields, files, pinning, null, null);
     }
 
     /**
@@ -57,15 +59,19 @@ public record Source(
     }
 
     public Source with(Pinning other) {
-        return new Source(spec, fields, files, other, stable);
+        return new Source(spec, fields, files, other, stable, hints);
     }
 
     public Source withFiles(List<PinnedFile> others) {
-        return new Source(spec, fields, others, pinning, stable);
+        return new Source(spec, fields, others, pinning, stable, hints);
     }
 
     public Source withStable(@Nullable StableScan other) {
-        return new Source(spec, fields, files, pinning, other);
+        return new Source(spec, fields, files, pinning, other, hints);
+    }
+
+    public Source withHints(@Nullable ShelfHints other) {
+        return new Source(spec, fields, files, pinning, stable, other);
     }
 
     /** A column for each field, whose id is the field's position. */

@@ -123,6 +123,7 @@ final class Results {
         attempt.endedMillis = run.now;
         attempt.startedMillis = attempt.leftSlotMillis(run.now) - result.millis();
         run.shuffledBytes += state == State.OVERTAKEN ? 0 : result.remoteBytes();
+        run.fetches.add(result.report().scans());
     }
 
     /** Makes the leader's picture of a worker match its inventory. */

@@ -72,6 +72,7 @@ final class Run {
     RunShape shape;
     long now;
     long shuffledBytes;
+    final Fetches fetches = new Fetches();
     int rounds;
     /** It has finished, failed, been halted or asked for a restart, and only waits to be ended. */
     boolean over;

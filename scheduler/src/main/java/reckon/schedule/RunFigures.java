@@ -9,6 +9,8 @@ package reckon.schedule;
  * @param taskSeconds all attempts' time, the next two included
  * @param redoneSeconds of attempts that were lost or failed, or that replaced lost output
  * @param speculativeSeconds of attempts that lost a race
+ * @param fetchedBytes what the finished attempts have read of the input and of stored rows
+ * @param reusedFiles the input files of which they have read stored rows
  */
 public record RunFigures(
         int rounds,
@@ -20,4 +22,6 @@ public record RunFigures(
         int attempts,
         double taskSeconds,
         double redoneSeconds,
-        double speculativeSeconds) {}
+        double speculativeSeconds,
+ long fetchedBytes,
+ int reusedFiles) {}

@@ -104,7 +104,9 @@ final class RunSummary {
                 total.attempts(),
                 total.taskMillis() / 1000.0,
                 redoneMillis / 1000.0,
-                total.speculativeMillis() / 1000.0);
+                total.speculativeMillis() / 1000.0,
+ run.fetches.bytes(),
+ run.fetches.reusedFiles(run.request.plan().sources()));
     }
 
     /** A source that several stages scan counts once, so that the figure does not depend on the plan. */

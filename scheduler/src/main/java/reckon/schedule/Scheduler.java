@@ -286,7 +286,7 @@ public final class Scheduler {
     public Optional<RunView> view(String runId) {
         if (pending.values().stream().anyMatch(run -> run.request.runId().equals(runId))) {
             return Optional.of(
-                    new RunView(0, RunSummary.WORKERS, List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
+                    new RunView(0, RunSummary.WORKERS, List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
         }
         return driver(runId).map(driver -> RunSummary.view(driver.run, driver.waitingFor()));
     }

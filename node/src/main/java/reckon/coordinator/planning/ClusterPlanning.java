@@ -1,5 +1,12 @@
 package reckon.coordinator.planning;
 
+import reckon.input.stored.StoredFiles;
+import reckon.input.Parallel;
+import reckon.planner.driver.Rewriter;
+import reckon.plan.Source;
+import reckon.plan.Pipeline;
+import reckon.work.Shelf;
+import reckon.planner.Rule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -114,7 +121,8 @@ public final class ClusterPlanning {
             return PlanningThread.callWithinBudget(() ->
                     Planning.with(request, time, catalog, input, published, cluster, laps, planning -> {
                         TableRoom.check(planning.pipeline().sources(), workers);
-                        return work.apply(measured(vouched(planning, input, scheduler), now));
+                        Planning shelved = laps.time("shelf", () -> withStoredRows(planning, request));
+return work.apply(measured(vouched(shelved, input, scheduler), now));
                     }));
         } finally {
             turn.release();
@@ -174,6 +182,21 @@ public final class ClusterPlanning {
             return planning;
         }
         return new Planning(EarlyVouchers.addTo(planning.pipeline(), input), planning.statistics(), planning.options());
+    }
+
+    private Planning withStoredRows(Planning planning, PipelineRequest request) {
+        if (!planning.options().enabled(Rule.REUSE)) {
+            return planning;
+        }
+        Shelf shelf = Shelf.of(warehouse, request.timeZone());
+        Pipeline pipeline = Rewriter.withStableScans(planning.pipeline());
+        List<Source> sources = Parallel.map(
+                pipeline.sources(),
+                PLANS_AT_ONCE,
+                source -> source.stable() == null
+                        ? source
+                        : source.withHints(StoredFiles.find(shelf, request.root(), source).hints()));
+        return new Planning(pipeline.withSources(sources), planning.statistics(), planning.options());
     }
 
     private Planning measured(Planning planning, Instant now) {
