@@ -1,5 +1,6 @@
 package reckon.bench;
 
+import reckon.work.Shelf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,8 @@ public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String>
         List<NodeProcess> targets =
                 fault.map(planned -> planned.targets(cluster)).orElse(List.of());
         Path printed = cluster.folder().resolve("printed.json");
+        // Or every night but the first would find its rows stored.
+        Shelf.of(cluster.warehouse(), "").clear();
         double cpuBefore = cpuSeconds();
         long startNanos = System.nanoTime();
         ProcessBuilder command = Installation.reckon(wrapper, arguments);

@@ -1,5 +1,6 @@
 package reckon.work;
 
+import reckon.plan.Format;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -56,6 +57,10 @@ final class NameEncoder {
             case Enum<?> constant -> {
                 put('e', 0);
                 putText(constant.name());
+            }
+            case Format format -> {
+                put('f', 0);
+                putText(format.name());
             }
             case Column column -> {
                 columns.putIfAbsent(column.id(), columns.size());
