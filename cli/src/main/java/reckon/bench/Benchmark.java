@@ -1,6 +1,5 @@
 package reckon.bench;
 
-import reckon.work.Shelf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
 import reckon.plan.Installation;
 import reckon.plan.ReckonException;
+import reckon.work.Shelf;
 import tools.jackson.databind.JsonNode;
 
 /** Times `reckon run` as a user would call it, with the CPU time of the client and of every node. */

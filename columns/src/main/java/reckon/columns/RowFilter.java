@@ -1,9 +1,9 @@
 package reckon.columns;
 
-import reckon.plan.Expr;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 
 /** A test that cannot raise, which a scan applies before it decodes the other columns. Used by one thread. */
 public interface RowFilter {

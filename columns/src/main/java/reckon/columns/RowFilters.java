@@ -26,7 +26,8 @@ public final class RowFilters {
                 .map(mask -> new Compiled(predicate, columns, mask, _ -> true));
     }
 
-    private record Compiled(Expr term, List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {
+    private record Compiled(Expr term, List<Column> columns, Mask mask, Predicate<Batch> boundsTest)
+            implements RowFilter {
         @Override
         public Optional<Expr> predicate() {
             return Optional.of(term);

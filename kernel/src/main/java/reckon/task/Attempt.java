@@ -1,7 +1,6 @@
 package reckon.task;
 
 import java.util.function.Supplier;
-import reckon.work.Shelf;
 import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
 import reckon.plan.SourceSpec;
@@ -9,9 +8,11 @@ import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
 import reckon.warehouse.Warehouse;
+import reckon.work.Shelf;
 
 /** One attempt at one task. */
-record Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports, Supplier<Shelf> shelf) {
+record Attempt(
+        StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports, Supplier<Shelf> shelf) {
     Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports) {
         this(plan, run, stage, task, name, ports, () -> Shelf.of(run));
     }

@@ -1,7 +1,5 @@
 package reckon.task;
 
-import java.util.function.Function;
-import reckon.work.Shelf;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,12 +9,14 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Fold;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
+import reckon.work.Shelf;
 
 /**
  * Runs tasks. One serves a whole worker process, and any thread may call it. DuckDB recurses on the caller's stack, so
@@ -80,7 +80,8 @@ public final class Kernel implements AutoCloseable {
             throw new IllegalStateException("More than " + slots.size() + " tasks were started at once");
         }
         try {
-            Attempt identity = new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports, () -> shelves.apply(run));
+            Attempt identity =
+                    new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports, () -> shelves.apply(run));
             return StepRunner.run(
                     identity, slot, new MemoryBudget(memory.operatorBytesPerSlot(), folds::charge), broadcasts);
         } finally {

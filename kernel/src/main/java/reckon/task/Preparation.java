@@ -82,7 +82,12 @@ public final class Preparation {
         this.cancelled = cancelled;
         stable = Objects.requireNonNull(source.stable());
         settings = new Databases.Settings(
-                1, memoryBytes, null, shelf.scope().timeZone(), Scanner.readableFolders(root), Slot.DISABLED_OPTIMIZERS);
+                1,
+                memoryBytes,
+                null,
+                shelf.scope().timeZone(),
+                Scanner.readableFolders(root),
+                Slot.DISABLED_OPTIMIZERS);
         keeper = new RowKeeper(shelf, root, source, scratch, LEAST_SAVING, this::note);
     }
 
@@ -110,7 +115,8 @@ public final class Preparation {
         files.forEach(file -> left.addAll(partsOf(file)));
         try (Bundle bundle = keeper.bundle()) {
             while (!left.isEmpty() && !cancelled.getAsBoolean()) {
-                // A scan opens files ahead, so its failure may be any file's. Alone, the first shows whether it is its own.
+                // A scan opens files ahead, so its failure may be any file's. Alone, the first shows whether it is its
+                // own.
                 if (scan(List.copyOf(left)) != null && !left.isEmpty()) {
                     scanAlone(left.getFirst());
                 }
@@ -128,7 +134,8 @@ public final class Preparation {
         long parts = Math.clamp(Math.ceilDiv(file.bytes(), PART_BYTES), 1, Math.max(1, file.pieces()));
         List<Split> splits = new ArrayList<>();
         for (long part = 0; part < parts; part++) {
-            splits.add(new Split(number, (int) (part * file.pieces() / parts), (int) ((part + 1) * file.pieces() / parts)));
+            splits.add(new Split(
+                    number, (int) (part * file.pieces() / parts), (int) ((part + 1) * file.pieces() / parts)));
         }
         return splits;
     }
@@ -144,7 +151,13 @@ public final class Preparation {
     private @Nullable ReckonException scan(List<Split> splits) {
         keeper.forget();
         try (Scanner rows = Scanner.open(
-                root, source, splits, stable.columns(), StableUse.filtersOf(stable, stable.columns()), this::query, true)) {
+                root,
+                source,
+                splits,
+                stable.columns(),
+                StableUse.filtersOf(stable, stable.columns()),
+                this::query,
+                true)) {
             rows.tell(keeper);
             while (!cancelled.getAsBoolean() && rows.next() != null) {
                 // The keeper has them.

@@ -25,15 +25,19 @@ record StableUse(List<Column> columns, List<RowFilter> further, boolean isWorthS
         if (stable == null) {
             return Optional.empty();
         }
-        List<Column> columns = Lists.map(stable.columns(), own -> scanned.stream()
-                .filter(column -> column.name().equals(own.name()) && column.type().equals(own.type()))
-                .findFirst()
-                .orElse(new Column(-1 - own.id(), own.name(), own.type())));
+        List<Column> columns = Lists.map(
+                stable.columns(),
+                own -> scanned.stream()
+                        .filter(column -> column.name().equals(own.name())
+                                && column.type().equals(own.type()))
+                        .findFirst()
+                        .orElse(new Column(-1 - own.id(), own.name(), own.type())));
         List<Optional<Expr>> terms = Lists.map(filtersOf(stable, columns), RowFilter::predicate);
         List<RowFilter> tests = Lists.filter(filters, filter -> !filter.comesLater());
         List<Column> read = Layouts.union(given, Filters.reads(filters));
         if (tests.size() < terms.size()
-                || !Lists.map(tests.subList(0, terms.size()), RowFilter::predicate).equals(terms)
+                || !Lists.map(tests.subList(0, terms.size()), RowFilter::predicate)
+                        .equals(terms)
                 || !columns.containsAll(read)) {
             return Optional.empty();
         }
@@ -44,7 +48,9 @@ record StableUse(List<Column> columns, List<RowFilter> further, boolean isWorthS
 
     /** The terms that stored rows have passed: those that a scan can test. */
     static List<RowFilter> filtersOf(StableScan stable, List<Column> columns) {
-        return stable.dropsRows() ? Filters.of(Expr.and(stable.termsOver(columns))).compiled() : List.of();
+        return stable.dropsRows()
+                ? Filters.of(Expr.and(stable.termsOver(columns))).compiled()
+                : List.of();
     }
 
     int[] positionsOf(List<Column> wanted) {

@@ -1,6 +1,5 @@
 package reckon.task;
 
-import reckon.work.Shelf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import reckon.plan.Rel;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
+import reckon.work.Shelf;
 
 /** The state of a running attempt, which all of its operators share. Closing it frees what they still hold. */
 final class Task implements AutoCloseable {

@@ -54,7 +54,8 @@ final class TaskScan implements BatchStream {
     private BatchStream reusing(StableUse use, List<Split> splits) {
         Shelf shelf = task.shelf();
         List<Column> tested = Layouts.union(layout, Filters.reads(use.further()));
-        StoredScan found = new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested));
+        StoredScan found =
+                new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested));
         stored = found;
         return Streams.followedBy(
                 Filters.apply(use.further(), task.whileWanted(found), tested, layout),
@@ -122,7 +123,9 @@ final class TaskScan implements BatchStream {
 
     Scanned scanned() {
         Scanned ofFiles = scanner == null ? new Scanned(scan.source(), List.of()) : scanner.scanned(scan.source());
-        return stored == null ? ofFiles : stored.scanned(scan.source()).and(ofFiles, stored.rest().size() == keptSplits);
+        return stored == null
+                ? ofFiles
+                : stored.scanned(scan.source()).and(ofFiles, stored.rest().size() == keptSplits);
     }
 
     /** The splits that it has finished are sound, even if the task has failed. */

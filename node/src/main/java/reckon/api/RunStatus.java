@@ -65,14 +65,14 @@ public record RunStatus(
             double taskSeconds,
             double redoneSeconds,
             double speculativeSeconds,
-@Nullable Long fetchedBytes,
-@Nullable Integer reusedFiles,
+            @Nullable Long fetchedBytes,
+            @Nullable Integer reusedFiles,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> covers) {
         public static final Figures NONE = new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0L, 0, List.of());
 
         public Figures {
-fetchedBytes = Objects.requireNonNullElse(fetchedBytes, 0L);
-reusedFiles = Objects.requireNonNullElse(reusedFiles, 0);
+            fetchedBytes = Objects.requireNonNullElse(fetchedBytes, 0L);
+            reusedFiles = Objects.requireNonNullElse(reusedFiles, 0);
             covers = Objects.requireNonNullElse(covers, List.of());
         }
 
@@ -88,9 +88,9 @@ reusedFiles = Objects.requireNonNullElse(reusedFiles, 0);
                     attempts,
                     taskSeconds,
                     redoneSeconds,
-speculativeSeconds,
-fetchedBytes,
-reusedFiles,
+                    speculativeSeconds,
+                    fetchedBytes,
+                    reusedFiles,
                     covers);
         }
     }

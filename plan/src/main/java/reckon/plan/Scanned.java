@@ -11,7 +11,12 @@ import java.util.List;
  * @param isShelved whether all of its rows are stored work, or on their way there
  */
 public record Scanned(
-        int source, List<FileRead> reads, boolean isSample, long fetchedBytes, List<Integer> reusedFiles, boolean isShelved) {
+        int source,
+        List<FileRead> reads,
+        boolean isSample,
+        long fetchedBytes,
+        List<Integer> reusedFiles,
+        boolean isShelved) {
     public Scanned(int source, List<FileRead> reads, boolean isSample) {
         this(source, reads, isSample, 0, List.of(), false);
     }
@@ -37,6 +42,6 @@ public record Scanned(
                 isSample,
                 fetchedBytes + other.fetchedBytes,
                 Lists.join(reusedFiles, other.reusedFiles),
- areShelved);
+                areShelved);
     }
 }

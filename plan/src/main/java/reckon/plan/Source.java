@@ -17,7 +17,7 @@ public record Source(
         List<PinnedFile> files,
         Pinning pinning,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StableScan stable,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShelfHints hints) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShelfHints hints) {
     public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
         this(spec, fields, files, pinning, null, null);
     }

@@ -35,7 +35,10 @@ final class Fetches {
                     ? reusedBySource.values().iterator().next().cardinality()
                     : (int) reusedBySource.entrySet().stream()
                             .flatMap(own -> own.getValue().stream()
-                                    .mapToObj(file -> sources.get(own.getKey()).files().get(file).path()))
+                                    .mapToObj(file -> sources.get(own.getKey())
+                                            .files()
+                                            .get(file)
+                                            .path()))
                             .distinct()
                             .count();
         }

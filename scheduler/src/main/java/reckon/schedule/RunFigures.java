@@ -23,5 +23,5 @@ public record RunFigures(
         double taskSeconds,
         double redoneSeconds,
         double speculativeSeconds,
- long fetchedBytes,
- int reusedFiles) {}
+        long fetchedBytes,
+        int reusedFiles) {}

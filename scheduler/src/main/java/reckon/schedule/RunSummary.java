@@ -105,8 +105,8 @@ final class RunSummary {
                 total.taskMillis() / 1000.0,
                 redoneMillis / 1000.0,
                 total.speculativeMillis() / 1000.0,
- run.fetches.bytes(),
- run.fetches.reusedFiles(run.request.plan().sources()));
+                run.fetches.bytes(),
+                run.fetches.reusedFiles(run.request.plan().sources()));
     }
 
     /** A source that several stages scan counts once, so that the figure does not depend on the plan. */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import reckon.input.Parallel;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
@@ -45,7 +44,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
                             () -> BundleId.parse(bundle).ifPresent(unseen::add));
         }
         Misses misses = new Misses();
-        List<Optional<byte[]>> fetched = Parallel.map(
+        List<Optional<byte[]>> fetched = Requests.map(
                 unseen,
                 REQUESTS,
                 id -> misses.attempt(() ->
@@ -89,7 +88,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
                 bytes += bundle.id().bytes();
             }
         }
-        Parallel.inSlices(expired, REQUESTS / 4, 1, paths -> paths.forEach(this::delete));
+        var _ = Requests.map(expired, REQUESTS / 4, this::delete);
         return bytes;
     }
 
@@ -107,9 +106,10 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
         }
     }
 
-    private void delete(String path) {
+    private String delete(String path) {
         try {
             objects.delete(path);
+            return path;
         } catch (IOException e) {
             throw ReckonException.of("delete stored work", e);
         }

@@ -1,11 +1,11 @@
 package reckon.work;
 
-import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.output.DeferredFileOutputStream;
@@ -17,7 +17,8 @@ final class BundleWriter implements Bundle {
     private static final int MEMORY_BYTES = 1 << 20;
 
     /** A store that falls so far behind gets no more, since each upload holds memory or disk. */
-    private static final Semaphore UPLOADS = new Semaphore(Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
+    private static final Semaphore UPLOADS =
+            new Semaphore(Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
 
     private final ShelfObjects objects;
     private final Name group;

@@ -7,12 +7,8 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
-import reckon.input.Parallel;
 
 /** Fetches entries ahead of one reader. It needs no closing: what is under way ends by itself. */
 final class EntryReader implements Iterator<Optional<byte[]>> {
@@ -21,8 +17,6 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
     private static final long AHEAD_BYTES =
             Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 200);
     private static final int MOST_REQUESTS = 32;
-    private static final ExecutorService THREADS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("shelf-", 0).daemon().factory());
 
     private record Request(int bytes, Future<List<Optional<byte[]>>> entries) {}
 
@@ -55,7 +49,7 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
             Request request = underWay.remove();
             bytesUnderWay -= request.bytes();
             requestAhead();
-            List<Optional<byte[]>> answer = Parallel.await(request.entries());
+            List<Optional<byte[]>> answer = Requests.await(request.entries());
             if (answer.stream().anyMatch(Optional::isPresent)) {
                 fetched.accept(request.bytes());
             }
@@ -74,7 +68,7 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
             List<Entry> range = entries.subList(first, requested);
             int bytes = (int) (range.getLast().end() - range.getFirst().offset());
             bytesUnderWay += bytes;
-            underWay.add(new Request(bytes, CompletableFuture.supplyAsync(() -> fetch(range, bytes), THREADS)));
+            underWay.add(new Request(bytes, Requests.start(() -> fetch(range, bytes))));
         }
     }
 

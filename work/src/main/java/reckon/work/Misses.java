@@ -15,7 +15,7 @@ final class Misses {
             return isAway ? Optional.empty() : Optional.of(request.get());
         } catch (IOException | ReckonException e) {
             if (Thread.currentThread().isInterrupted()) {
-                throw new ReckonException(ReckonException.Kind.TRANSIENT, "Interrupted while reading stored work.", e);
+                throw Requests.interrupted(e);
             }
             if (e instanceof ReckonException known && known.kind().isTransient()) {
                 isAway = true;

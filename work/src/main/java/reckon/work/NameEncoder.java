@@ -1,6 +1,5 @@
 package reckon.work;
 
-import reckon.plan.Format;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
+import reckon.plan.Format;
 
 /** Hashes values so that no two differ only in where one ends: each has its kind before it, and its length. */
 final class NameEncoder {

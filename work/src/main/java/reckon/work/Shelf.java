@@ -1,6 +1,5 @@
 package reckon.work;
 
-import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import reckon.plan.RunSettings;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;

@@ -32,7 +32,8 @@ class ReuseTest {
 
         assertThat(first.path("reused_files").asInt()).isZero();
         assertThat(second.path("reused_files").asInt()).isEqualTo(FILES);
-        assertThat(second.path("fetched_bytes").asLong()).isBetween(1L, first.path("fetched_bytes").asLong() / 10);
+        assertThat(second.path("fetched_bytes").asLong())
+                .isBetween(1L, first.path("fetched_bytes").asLong() / 10);
         assertThat(second.path("input_rows").asLong()).isEqualTo(FILES * ROWS);
         assertThat(table(first, "total")).isEqualTo(table(second, "total")).isEqualTo(totalOf(1, 1, 1, 1));
 
@@ -44,7 +45,9 @@ class ReuseTest {
         assertThat(third.path("reused_files").asInt()).isEqualTo(FILES - 2);
         assertThat(table(third, "total")).isEqualTo(totalOf(1, 2, 0, 1));
 
-        assertThat(office.publish("second-again", TOTAL, "without", List.of("reuse")).path("reused_files").asInt())
+        assertThat(office.publish("second-again", TOTAL, "without", List.of("reuse"))
+                        .path("reused_files")
+                        .asInt())
                 .isZero();
     }
 
@@ -64,7 +67,8 @@ class ReuseTest {
     void damagedWorkIsDoneAgain(Office office) throws IOException {
         deliver(office);
         office.publish("first", TOTAL);
-        for (var bundle : FileUtils.listFiles(Path.of(office.warehouse() + ".work").toFile(), null, true)) {
+        for (var bundle :
+                FileUtils.listFiles(Path.of(office.warehouse() + ".work").toFile(), null, true)) {
             byte[] bytes = Files.readAllBytes(bundle.toPath());
             bytes[20] ^= 1;
             Files.write(bundle.toPath(), bytes);

@@ -1,6 +1,5 @@
 package reckon.input.scan;
 
-import reckon.input.store.ReadHash;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import reckon.columns.Queries;
 import reckon.columns.RowFilter;
 import reckon.input.published.ClaimSource;
 import reckon.input.store.PageCache;
+import reckon.input.store.ReadHash;
 import reckon.input.store.Store;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
@@ -122,7 +122,8 @@ public final class Scanner implements BatchStream {
         // A scan under a limit stops in the middle of a split.
         Stream<FileRead> unfinished = Stream.ofNullable(current).map(OpenSplit::hashed);
         List<FileRead> all = Stream.concat(reads.stream(), unfinished).toList();
-        return new Scanned(index, all, false, all.stream().mapToLong(ReadHash::bytesOf).sum(), List.of(), false);
+        return new Scanned(
+                index, all, false, all.stream().mapToLong(ReadHash::bytesOf).sum(), List.of(), false);
     }
 
     @Override

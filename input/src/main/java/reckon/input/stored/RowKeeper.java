@@ -112,7 +112,9 @@ public final class RowKeeper implements Scanner.Listener {
         if (refusal != null || bytes > readBytes / leastSaving) {
             return Verdict.TOO_LARGE;
         }
-        return Stamps.vouchesFrom(start, names.placeOf(split.file()), read.stamp()) ? Verdict.STORED : Verdict.TOO_YOUNG;
+        return Stamps.vouchesFrom(start, names.placeOf(split.file()), read.stamp())
+                ? Verdict.STORED
+                : Verdict.TOO_YOUNG;
     }
 
     /** Drops the rows of a split that has not been finished. */

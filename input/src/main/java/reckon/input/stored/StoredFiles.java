@@ -61,7 +61,9 @@ public final class StoredFiles {
     private static List<Part> partsIn(Map<Name, Entry> index, RowNames names, Source source, int file) {
         List<Part> found = new ArrayList<>(1);
         names.stampOf(file).ifPresent(stamp -> {
-            for (int piece = 0; piece < source.files().get(file).pieces(); piece = found.getLast().endPiece()) {
+            for (int piece = 0;
+                    piece < source.files().get(file).pieces();
+                    piece = found.getLast().endPiece()) {
                 Entry entry = index.get(names.of(file, stamp, piece));
                 if (entry == null) {
                     return;
@@ -85,7 +87,8 @@ public final class StoredFiles {
 
     public boolean isWhole(int file) {
         return !partsOf(file).isEmpty()
-                && partsOf(file).getLast().endPiece() >= source.files().get(file).pieces();
+                && partsOf(file).getLast().endPiece()
+                        >= source.files().get(file).pieces();
     }
 
     public ShelfHints hints() {

@@ -49,7 +49,9 @@ public final class StoredScan implements BatchStream {
         RowNames names = new RowNames(shelf, root, source);
         Map<Name, Entry> index = shelf.index(
                 names.group(),
-                splits.stream().flatMap(split -> hints.bundlesOf(split.file()).stream()).toList());
+                splits.stream()
+                        .flatMap(split -> hints.bundlesOf(split.file()).stream())
+                        .toList());
         List<Found> found = new ArrayList<>();
         for (Split split : splits) {
             int end = hints.bundlesOf(split.file()).isEmpty() ? split.firstPiece() : find(split, names, index, found);

@@ -36,8 +36,8 @@ record StoredSplit(long inputRows, FileRead read, List<byte[]> pages) {
 
     byte[] encode() {
         List<byte[]> parts = Lists.join(List.of(Json.BINARY.writeValueAsBytes(read)), pages);
-        ByteBuffer out = ByteBuffer.allocate(
-                Long.BYTES + parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
+        ByteBuffer out = ByteBuffer.allocate(Long.BYTES
+                + parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
         out.putLong(inputRows);
         parts.forEach(part -> out.putInt(part.length).put(part));
         return out.array();

@@ -1,12 +1,5 @@
 package reckon.coordinator.planning;
 
-import reckon.input.stored.StoredFiles;
-import reckon.input.Parallel;
-import reckon.planner.driver.Rewriter;
-import reckon.plan.Source;
-import reckon.plan.Pipeline;
-import reckon.work.Shelf;
-import reckon.planner.Rule;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -29,6 +22,7 @@ import reckon.coordinator.running.ClusterShape;
 import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.iceberg.scan.IcebergTables;
+import reckon.input.Parallel;
 import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
 import reckon.input.catalog.Disputes;
@@ -41,15 +35,20 @@ import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.InputPlace;
+import reckon.input.stored.StoredFiles;
 import reckon.ledger.LedgerView;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.cost.Conditions;
 import reckon.plan.night.InputRecord;
 import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
+import reckon.planner.driver.Rewriter;
 import reckon.protocol.WorkerInfo;
 import reckon.s3.S3Address;
 import reckon.schedule.WorkerView;
@@ -57,6 +56,7 @@ import reckon.site.RemoteSites;
 import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
 import reckon.warehouse.Records;
+import reckon.work.Shelf;
 
 /** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
 public final class ClusterPlanning {
@@ -122,7 +122,7 @@ public final class ClusterPlanning {
                     Planning.with(request, time, catalog, input, published, cluster, laps, planning -> {
                         TableRoom.check(planning.pipeline().sources(), workers);
                         Planning shelved = laps.time("shelf", () -> withStoredRows(planning, request));
-return work.apply(measured(vouched(shelved, input, scheduler), now));
+                        return work.apply(measured(vouched(shelved, input, scheduler), now));
                     }));
         } finally {
             turn.release();
@@ -195,7 +195,8 @@ return work.apply(measured(vouched(shelved, input, scheduler), now));
                 PLANS_AT_ONCE,
                 source -> source.stable() == null
                         ? source
-                        : source.withHints(StoredFiles.find(shelf, request.root(), source).hints()));
+                        : source.withHints(
+                                StoredFiles.find(shelf, request.root(), source).hints()));
         return new Planning(pipeline.withSources(sources), planning.statistics(), planning.options());
     }
 

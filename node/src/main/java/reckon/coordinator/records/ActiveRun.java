@@ -56,8 +56,8 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 work.taskSeconds(),
                 work.redoneSeconds(),
                 work.speculativeSeconds(),
-work.fetchedBytes(),
-work.reusedFiles(),
+                work.fetchedBytes(),
+                work.reusedFiles(),
                 plan.covers());
     }
 }

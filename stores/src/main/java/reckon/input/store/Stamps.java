@@ -27,7 +27,8 @@ public final class Stamps {
         }
         try {
             Instant changed = changeIn(stamp);
-            return changed.plus(changed.getNano() == 0 ? COARSE_TICK : FINE_TICK).isBefore(instant);
+            return changed.plus(changed.getNano() == 0 ? COARSE_TICK : FINE_TICK)
+                    .isBefore(instant);
         } catch (DateTimeParseException beyondOurYears) {
             return false;
         }
