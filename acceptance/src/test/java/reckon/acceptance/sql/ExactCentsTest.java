@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -94,9 +94,14 @@ class ExactCentsTest {
 
     private record Line(int id, Ratio a, Ratio b, Ratio n, Ratio huge) {
         Ratio sum() {
+            return all(Line::a, Ratio::plus);
+        }
+
+        /** Over its group. */
+        Ratio all(Function<Line, Ratio> value, BinaryOperator<Ratio> aggregate) {
             return LINES.subList(id / GROUP * GROUP, id / GROUP * GROUP + GROUP).stream()
-                    .map(Line::a)
-                    .reduce(Ratio::plus)
+                    .map(value)
+                    .reduce(aggregate)
                     .orElseThrow();
         }
     }
@@ -221,6 +226,27 @@ class ExactCentsTest {
         assertExact("", columns, "(SELECT g * %d AS id, a FROM 'lines/*.parquet') GROUP BY id".formatted(GROUP), GROUP);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", " OVER (PARTITION BY g)"})
+    void anAggregateOfQuotientsIsExact(String window) throws IOException {
+        Map<String, Function<Line, BigDecimal>> columns = new LinkedHashMap<>();
+        Function<Line, Ratio> share = line -> line.a.over(line.b);
+        Function<Line, Ratio> tax = line -> line.a.minus(line.a.over(Ratio.of("1.2")));
+        Function<Line, Ratio> daily = line -> line.a.over(line.n);
+        BinaryOperator<Ratio> greatest = (x, y) -> x.minus(y).sign() < 0 ? y : x;
+        for (Rounding rounding : ROUNDINGS) {
+            add(columns, rounding, new Formula("sum(a / b)" + window, line -> line.all(share, Ratio::plus)));
+            add(columns, rounding, new Formula("sum(a - a / 1.2)" + window, line -> line.all(tax, Ratio::plus)));
+            add(columns, rounding, new Formula("max(a - a / 1.2)" + window, line -> line.all(tax, greatest)));
+            add(columns, rounding, new Formula("avg(a / n)" + window + " * 3", line -> line.all(daily, Ratio::plus).over(Ratio.of(2))));
+        }
+        if (window.isEmpty()) {
+            assertExact("", columns, "(SELECT g * %d AS id, a, b, n FROM 'lines/*.parquet') GROUP BY id".formatted(GROUP), GROUP);
+        } else {
+            assertExact("", columns, "'lines/*.parquet'", 1);
+        }
+    }
+
     @Test
     void aHugeAmountKeepsEveryDigit() throws IOException {
         Map<String, Function<Line, BigDecimal>> columns = new LinkedHashMap<>();
@@ -306,6 +332,17 @@ class ExactCentsTest {
             | q::DECIMAL(6, 2), r::INT, ([q]::DECIMAL(6, 2)[])[1], count(*) FROM quotient GROUP BY ALL ORDER BY ALL | 77.48,4,77.48,1
             | round(epoch(to_hours(nought + 3) / 2) / 7, 1), round((DATE '2027-01-31' - DATE '2027-01-01') / 30 * gross / 6, 2) | 771.4,0.01
             | round(COLUMNS(['gross', 'rate']) / 6, 2), round(least(*COLUMNS(['price', 'share'])) / 160, 2) FROM one | 0.01,0.03,0.01
+            | round(CASE gross - gross / 1.2 WHEN 0.005 THEN 0.01 ELSE 0 END, 2), round(CASE 7 WHEN 1 THEN 0 WHEN 2.1 / (rate + 0.1) THEN CASE word WHEN 'n/a' THEN gross - gross / 1.2 END END, 2) | 0.01,0.01
+            | round(gross - gross // 1.2, 2), round(0.03 - 0.03 // 1.2, 2), round(gross - gross // 1.2 + 7 // (2 + nought), 2), round(7 // (2 + nought)), round(price // nought), ceil(7 // 2 * 0.7 // 0.3) | 0.01,0.01,3.01,3,null,7.0
+            | round(gross - gross // 1.2, 2), round(nought // 7 + sum(gross) - sum(gross) // 1.2, 2) FROM one GROUP BY round(gross - gross // 1.2, 2), nought // 7 | 0.01,0.01
+            | round(gross - gross // r, 2), whole FROM (SELECT gross, 1.2 AS r FROM one), (SELECT round(gross - gross // r, 2) AS whole FROM (SELECT 7 AS gross, 2 AS r)) | 0.01,4
+            | ([gross - gross / 1.2]::DECIMAL(9, 2)[])[1], CAST([[1, gross - gross / 1.2], NULL] AS DECIMAL(9, 2)[][])[1][2], ({'w': word, tax: [gross - gross / 1.2]}::STRUCT(w VARCHAR, tax DECIMAL(9, 2)[1])).tax[1] | 0.01,0.01,0.01
+            | gross - gross / 1.2 AS tax, TRY_CAST(list_value(price / gross, tax) AS DECIMAL(4, 2)[])::VARCHAR, ([x - x / 1.2 FOR x, i IN [gross]]::DECIMAL(9, 2)[])[1] | 0.0049999999999999975,[NULL, 0.01],0.01
+            | round(gross - gross / 1.2, 2), typeof(r) FROM one, (SELECT round(gross - gross / 1.2, 2) r FROM (SELECT 1::FLOAT gross)) GROUP BY round(gross - gross / 1.2, 2), r | 0.01,FLOAT
+            | round(one.gross - one.gross / 1.2, 2), round(f.gross - f.gross / 1.2, 2) FROM one, (SELECT 1::FLOAT gross) f | 0.01,0.17
+            | round(sum(gross - gross / 1.2), 2), round(avg(gross - gross / 1.2), 2), round(max(gross - gross / 1.2), 2), min(gross - gross / 1.2)::DECIMAL(4, 2) | 0.01,0.01,0.01,0.01
+            | floor(sum(rate / 2)), floor(sum(1 / (3 + nought)) * 0.3), round(sum(gross / 6) FILTER (WHERE range < 3), 2), round(sum(price / unknown)), round(sum(measured / 10), 2) FROM one, range(10) | 1.0,1.0,0.02,null,1.01
+            | round(sum(price / range)), round(avg(-price / range)), round(sum((range * 2 - 3) / nought)), round(max(range / nought)), round(sum(1 / (1 / range))), round(sum(DISTINCT price / share), 2) FROM one, range(3) | Infinity,-Infinity,NaN,NaN,3.0,77.48
             """)
     void everySpellingIsExact(String macros, String query, String expected) throws IOException {
         String before = """
@@ -317,22 +354,6 @@ class ExactCentsTest {
                     .as(output.toString())
                     .containsExactly(expected);
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "round(CASE gross - gross / 1.2 WHEN 0.005 THEN 0.01 ELSE 0 END, 2) FROM one",
-                "round(gross - gross // 1.2, 2) FROM one",
-                "([gross - gross / 1.2]::DECIMAL(9, 2)[])[1] FROM one",
-                "round(gross - gross / 1.2, 2) FROM one, (SELECT round(gross - gross / 1.2, 2) r FROM (SELECT 1::FLOAT gross))"
-            })
-    void aRareSpellingIsExact(String query) {
-        String sql = "CREATE VIEW one AS FROM 'one/*.parquet'; CREATE TABLE result AS SELECT " + query;
-        List<String> rows = RunningCluster.rows(
-                "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
-        ExpectedToFail.because(
-                "it is computed in DOUBLEs", () -> assertThat(rows).containsExactly("0.01"));
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package reckon.sql.dialect;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -8,8 +9,8 @@ import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reckon.plan.Lists;
 import reckon.sql.Sql;
 import reckon.sql.builtin.ExactFunctions;
 import reckon.sql.exact.Program;
@@ -19,9 +20,6 @@ import reckon.sql.text.Token;
 
 /**
  * Writes each rounded or cast {@link Formula} of some SQL as a call of {@link ExactFunctions}, and each comparison within.
- *
- * <p>A formula goes by a key, which leaves out brackets and the names of tables. So one in GROUP BY is rewritten if, and
- * only if, its selected copy is.
  */
 final class ExactCalls {
     /** Before the key, in the words of a call that is only bound. */
@@ -31,12 +29,14 @@ final class ExactCalls {
     private static final Pattern INTEGER = Pattern.compile(
             "u?(tiny|small|big)?int|hugeint|u?integer|u?int(1|2|4|8|16|32|64)|int128|long|short|signed");
 
+    private final FormulaKeys names;
     private final Predicate<String> isChosen;
     private final boolean isMarked;
     private final SequencedSet<String> keys = new LinkedHashSet<>();
 
     /** @param isChosen by its key, whether a formula is rewritten. The formulas within one that is not are asked too. */
-    ExactCalls(Predicate<String> isChosen, boolean isMarked) {
+    ExactCalls(FormulaKeys names, Predicate<String> isChosen, boolean isMarked) {
+        this.names = names;
         this.isChosen = isChosen;
         this.isMarked = isMarked;
     }
@@ -48,13 +48,31 @@ final class ExactCalls {
 
     /** Whether it is a call that rounds, or a cast to exact numbers. */
     static boolean rounds(Operand operand) {
-        return operand.cast().flatMap(cast -> scaleOf(cast.type())).isPresent()
+        return operand.cast().filter(cast -> isExact(cast.type()) || PlainForms.roundsElements(cast)).isPresent()
                 || operand.call()
                         .filter(call -> Formula.ROUNDINGS.containsKey(call.function()))
                         .isPresent();
     }
 
+    /** Those of these tokens that stand in something that rounds. */
+    static BitSet rounded(Fragment sql, int from, int to) {
+        BitSet tokens = new BitSet();
+        for (int index = from; index < to; index = tokens.nextClearBit(index + 1)) {
+            for (Operand operand : Lists.filter(Operand.startingAt(sql, index), ExactCalls::rounds)) {
+                tokens.set(index, index + operand.sql().size());
+            }
+        }
+        return tokens;
+    }
+
+    static boolean isExact(Fragment type) {
+        return scaleOf(type).isPresent();
+    }
+
     private static Optional<Integer> scaleOf(Fragment type) {
+        if (type.at(type.size() - 1).is("]")) {
+            return Optional.empty();
+        }
         if (INTEGER.matcher(type.at(0).name()).matches() && type.size() == 1) {
             return Optional.of(0);
         }
@@ -119,7 +137,7 @@ final class ExactCalls {
             return Optional.empty();
         }
         String operator = sql.slice(sign, right).text();
-        String key = keyOf(sql.slice(first, end));
+        String key = names.of(sql.slice(first, end));
         return Formula.step("compare", List.of(Formula.of(sql.slice(first, sign)), Formula.of(sql.slice(right, end))))
                 .filter(_ -> chooses(key))
                 .map(sides -> new Fragment.Edit(
@@ -193,12 +211,12 @@ final class ExactCalls {
     private Optional<String> rewritten(Operand operand) {
         Optional<Operand.Cast> cast = operand.cast();
         Optional<Formula> formula = cast.isPresent()
-                ? Optional.of(Formula.of(cast.get().value())).filter(value -> !(value instanceof Formula.Given))
+                ? Optional.of(Formula.of(cast.get().value())).filter(value -> !(value instanceof Formula.Given) && isExact(cast.get().type()))
                 : Formula.ofOperand(operand);
         if (formula.isEmpty()) {
             return Optional.empty();
         }
-        String key = keyOf(operand.sql());
+        String key = names.of(operand.sql());
         if (!chooses(key)) {
             return Optional.empty();
         }
@@ -206,15 +224,6 @@ final class ExactCalls {
                 cast.isPresent()
                         ? cast(cast.get(), formula.get(), key)
                         : call(ExactFunctions.DOUBLE, formula.get(), key));
-    }
-
-    private static String keyOf(Fragment sql) {
-        return IntStream.range(0, sql.size())
-                .filter(i -> sql.at(i).nesting() == 0 && !sql.at(i).is("."))
-                .filter(i -> !sql.at(i + 1).is(".") || !sql.callAt(i + 2).isEmpty())
-                .mapToObj(sql::at)
-                .map(token -> token.kind() == Token.Kind.SYMBOL ? token.text() : token.name())
-                .collect(Collectors.joining(" "));
     }
 
     /** As the DOUBLE that it replaces, a tie goes to the even integer, and away from zero in a DECIMAL. */
@@ -255,6 +264,12 @@ final class ExactCalls {
             case Formula.Choice choice -> {
                 words.add(Program.OPERAND);
                 operands.add(choice(choice, key));
+            }
+            case Formula.Aggregate(String function, List<Formula.Carried> arguments, Fragment clauses) -> {
+                words.add(Program.OPERAND);
+                String each = Sql.commas(arguments, argument -> call(
+                        argument.by(), new Formula.Step(Program.AGGREGATED, List.of(argument.value())), key));
+                operands.add(function + "(" + each + ") " + clauses.text(edits(clauses, 0, clauses.size(), clauses.size())));
             }
         }
     }

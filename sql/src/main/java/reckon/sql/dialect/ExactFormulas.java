@@ -57,32 +57,37 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
 
     @Override
     public String rewritten(Mends.Query query) {
-        Fragment sql = WrittenOut.of(query, macros);
+        Fragment sql = TrueDivisions.speltIn(
+                query, PlainForms.withSearchedCases(PlainForms.withCastElements(WrittenOut.of(query, macros))));
+        FormulaKeys names = new FormulaKeys(sql);
         Set<String> kept = new HashSet<>();
         while (true) {
-            ExactCalls trial = new ExactCalls(key -> !kept.contains(key), true);
+            ExactCalls trial = new ExactCalls(names, key -> !kept.contains(key), true);
             String marked = trial.text(sql);
             if (kept.containsAll(trial.keys())) {
                 return query.statement().body().text();
             }
-            Optional<JsonNode> plan = query.planWith(marked);
-            if (!kept.addAll(plan.map(ExactFormulas::inexactIn).orElseGet(() -> unbound(query, sql, kept)))) {
-                return plan.isPresent()
-                        ? new ExactCalls(key -> !kept.contains(key), false).text(sql)
+            Optional<Verdict> verdict = query.planWith(marked).map(ExactFormulas::verdictOn);
+            if (verdict.isPresent() && names.split(verdict.get().mixed())) {
+                continue;
+            }
+            if (!kept.addAll(verdict.map(Verdict::inexact).orElseGet(() -> unbound(query, sql, names, kept)))) {
+                return verdict.isPresent()
+                        ? new ExactCalls(names, key -> !kept.contains(key), false).text(sql)
                         : query.statement().body().text();
             }
         }
     }
 
     /** The keys of the formulas that do not bind once they are rewritten. Inner ones are tried first. */
-    private static Set<String> unbound(Mends.Query query, Fragment sql, Set<String> kept) {
-        ExactCalls all = new ExactCalls(_ -> false, false);
+    private static Set<String> unbound(Mends.Query query, Fragment sql, FormulaKeys names, Set<String> kept) {
+        ExactCalls all = new ExactCalls(names, _ -> false, false);
         var _ = all.text(sql);
         Set<String> chosen = new HashSet<>();
         Set<String> unbound = new HashSet<>();
         for (String key : Lists.filter(List.copyOf(all.keys().reversed()), key -> !kept.contains(key))) {
             chosen.add(key);
-            if (query.planWith(new ExactCalls(chosen::contains, true).text(sql)).isEmpty()) {
+            if (query.planWith(new ExactCalls(names, chosen::contains, true).text(sql)).isEmpty()) {
                 chosen.remove(key);
                 unbound.add(key);
             }
@@ -90,8 +95,11 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
         return unbound;
     }
 
-    /** One text may stand for several formulas. If some are exact, the others may have DOUBLEs. */
-    private static Set<String> inexactIn(JsonNode plan) {
+    /** @param mixed the keys that stand for exact formulas and for others */
+    private record Verdict(Set<String> inexact, Set<String> mixed) {}
+
+    /** One key may stand for several formulas, as with COLUMNS. If some are exact, the others may have DOUBLEs. */
+    private static Verdict verdictOn(JsonNode plan) {
         Set<String> exact = new HashSet<>();
         Set<String> withDoubles = new HashSet<>();
         Set<String> inexact = new HashSet<>();
@@ -104,14 +112,20 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
                         == Nodes.list(call, "children").size() - 1;
                 if (!isWhole || !types.stream().allMatch(type -> type.matches(EXACT + "|DOUBLE"))) {
                     inexact.add(mark.key());
+                } else if (mark.words().endsWith(Program.AGGREGATED)) {
+                    if (hasDouble(call, mark.key())) {
+                        inexact.add(mark.key());
+                    }
                 } else if (!Nodes.function(call).equals(ExactFunctions.FRACTION.function)) {
                     (hasDouble(call, mark.key()) ? withDoubles : exact).add(mark.key());
                 }
             });
         }
+        Set<String> mixed = new HashSet<>(exact);
+        mixed.removeIf(key -> !inexact.contains(key) && !withDoubles.contains(key));
         withDoubles.removeAll(exact);
         inexact.addAll(withDoubles);
-        return inexact;
+        return new Verdict(inexact, mixed);
     }
 
     /** Also in the branches of its choices. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
+import reckon.sql.builtin.ExactFunctions;
 import reckon.sql.text.Fragment;
 import reckon.sql.text.Operand;
 import reckon.sql.text.Token;
@@ -36,6 +37,12 @@ sealed interface Formula {
 
     /** CASE or one of its kin. It stays SQL, so that a branch is computed only for the rows that take it. */
     record Choice(Fragment sql, List<Fragment> branches, List<Formula> values) implements Formula {}
+
+    /** @param clauses its FILTER and OVER, if any */
+    record Aggregate(String function, List<Carried> arguments, Fragment clauses) implements Formula {}
+
+    /** A formula's value in the type that this function gives. */
+    record Carried(ExactFunctions by, Formula value) {}
 
     static Formula of(Fragment sql) {
         boolean mayDivide = sql.tokens().stream().anyMatch(Formula::divides);
@@ -120,9 +127,9 @@ sealed interface Formula {
             return Optional.empty();
         }
         return switch (function) {
-            case "avg", "mean" ->
-                call.sql().isRepeatable()
-                        ? Optional.of(new Step("/", List.of(renamed(call, "sum"), renamed(call, "count"))))
+            case "sum", "avg", "mean", "min", "max" ->
+                count == 1 && call.sql().isRepeatable()
+                        ? aggregate(call, function.replace("mean", "avg"), of(arguments.getFirst()))
                         : Optional.empty();
             case "fdiv" ->
                 Optional.of(new Step("floor", List.of(new Step("/", Lists.map(arguments, Formula::of)), number(0))));
@@ -143,6 +150,26 @@ sealed interface Formula {
                                         of(arguments.getFirst()),
                                         count == 1 ? number(0) : new Given(arguments.get(1)))));
         };
+    }
+
+    private static Optional<Formula> aggregate(Operand call, String function, Formula value) {
+        if (value instanceof Given) {
+            return function.equals("avg")
+                    ? Optional.of(new Step("/", List.of(renamed(call, "sum"), renamed(call, "count"))))
+                    : Optional.empty();
+        }
+        Fragment clauses = call.sql().slice(call.sql().closing(call.name() + 1) + 1, call.sql().size());
+        if (function.equals("min") || function.equals("max")) {
+            List<Carried> arguments =
+                    List.of(new Carried(ExactFunctions.FRACTION, value), new Carried(ExactFunctions.DOUBLE, value));
+            return Optional.of(new Aggregate("arg_" + function, arguments, clauses));
+        }
+        return Optional.of(new Step(
+                function,
+                Stream.of("whole", "rest", "tally")
+                        .map(word -> new Carried(ExactFunctions.UNITS, new Step(word, List.of(value))))
+                        .<Formula>map(part -> new Aggregate("sum", List.of(part), clauses))
+                        .toList()));
     }
 
     private static Formula renamed(Operand call, String function) {

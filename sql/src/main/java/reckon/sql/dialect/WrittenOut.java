@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import reckon.plan.Lists;
 import reckon.sql.Nodes;
 import reckon.sql.script.Definition;
 import reckon.sql.script.GeneratedNames;
@@ -198,14 +197,7 @@ final class WrittenOut {
 
     /** The tokens of this SELECT that stand in something that rounds. */
     private BitSet rounded(int select) {
-        BitSet tokens = new BitSet();
-        int end = sql.next(select + 1, "union", "except", "intersect");
-        for (int index = select; index < end; index = tokens.nextClearBit(index + 1)) {
-            for (Operand operand : Lists.filter(Operand.startingAt(sql, index), ExactCalls::rounds)) {
-                tokens.set(index, index + operand.sql().size());
-            }
-        }
-        return tokens;
+        return ExactCalls.rounded(sql, select, sql.next(select + 1, "union", "except", "intersect"));
     }
 
     /** Those that may stand for arithmetic with a quotient. */

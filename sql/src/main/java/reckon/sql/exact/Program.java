@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A formula as words in postfix order, where each {@code ?} is the next operand: {@code ? ? / ? round}. A rounding takes a
- * value and its digits. One that ends in {@code _units} gives a whole number of units, as a cast needs.
+ * value and its digits. One that ends in {@code _units} gives a whole number of units, as a cast needs. The words for sums are those of {@link Totals}.
  */
 public final class Program {
     public static final String OPERAND = "?";
+
+    /** It changes nothing, and ends the argument of an aggregate. */
+    public static final String AGGREGATED = "aggregated";
 
     /** The values of many rows. Null is SQL's NULL. */
     public interface Values {
@@ -33,6 +36,17 @@ public final class Program {
                         case OPERAND -> next.next();
                         case "negate" -> unary(stack.pop(), Amount::negated);
                         case "abs" -> unary(stack.pop(), a -> a.signum() < 0 ? a.negated() : a);
+                        case "whole" -> unary(stack.pop(), Totals::whole);
+                        case "rest" -> unary(stack.pop(), Totals::rest);
+                        case "tally" -> unary(stack.pop(), Totals::tally);
+                        case AGGREGATED -> stack.pop();
+                        case "sum", "avg" -> {
+                            Values tallies = stack.pop();
+                            Values rests = stack.pop();
+                            Values wholes = stack.pop();
+                            boolean isMean = word.equals("avg");
+                            yield row -> Totals.of(wholes.at(row), rests.at(row), tallies.at(row), isMean);
+                        }
                         default -> {
                             Values right = stack.pop();
                             yield binary(word, stack.pop(), right);

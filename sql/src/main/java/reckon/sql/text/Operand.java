@@ -34,7 +34,7 @@ public record Operand(Fragment sql, int suffix) {
         int last;
         if (token.is("case") && !continues && !before.is("as")) {
             last = endOfCase(sql, first);
-        } else if (token.is("(") && (before.name().isEmpty() || isBeforeValue(before))) {
+        } else if (token.nesting() > 0 && (before.name().isEmpty() || isBeforeValue(before)) && !isIndex(token, before)) {
             last = sql.closing(first);
         } else if (token.kind() != Token.Kind.SYMBOL && !continues && !isBeforeValue(token)) {
             last = sql.callAt(first).isEmpty() ? first : sql.endOfCall(first);
@@ -47,6 +47,9 @@ public record Operand(Fragment sql, int suffix) {
             suffix = last + 1;
             if (sql.at(suffix).is(":") && sql.at(suffix + 1).is(":")) {
                 last = sql.at(suffix + 3).is("(") ? sql.closing(suffix + 3) : suffix + 2;
+                while (sql.at(last + 1).is("[")) {
+                    last = sql.closing(last + 1);
+                }
             } else if (sql.at(suffix).is(".") && !sql.at(suffix + 1).name().isEmpty()) {
                 last = sql.callAt(suffix + 1).isEmpty() ? suffix + 1 : sql.endOfCall(suffix + 1);
             } else if (sql.at(suffix).is("[")) {
@@ -61,6 +64,10 @@ public record Operand(Fragment sql, int suffix) {
     /** Empty unless these tokens are just one operand. */
     public static Optional<Operand> of(Fragment sql) {
         return startingAt(sql, 0).stream().findFirst().filter(operand -> operand.sql.size() == sql.size());
+    }
+
+    private static boolean isIndex(Token bracket, Token before) {
+        return bracket.is("[") && (before.nesting() < 0 || before.kind() == Token.Kind.STRING);
     }
 
     private static boolean isBeforeValue(Token token) {
