@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.Provenance;
 import reckon.plan.PublishedPath;
@@ -22,9 +24,9 @@ import reckon.plan.TableOutline;
  * The tables that were computed from a table which has since been replaced, or is stale itself. Nothing stores that: it
  * follows from the runs' {@link Provenance}s, in one pass, and never changes.
  *
- * <p>A correction has the place of the run that it corrects. If runs in later places have read that one, only earlier
- * places outdate it. Otherwise the repair of one night would outdate the repair of the night before, which saw it through
- * its wildcard.
+ * <p>A correction has the place of the run that it corrects. Once a later place has read that run, the later places that
+ * build on it do not outdate the correction. Otherwise the repair of one night would outdate the repair of the night
+ * before, which saw it through its wildcard.
  */
 public final class StaleTables {
     /**
@@ -39,15 +41,38 @@ public final class StaleTables {
 
     private record Table(String key, String name) {}
 
-    /** @param isBuiltOn whether it corrects a run that one in a later place has read */
-    private record Reader(Run run, Run place, boolean isBuiltOn) {
-        boolean heeds(Outdated table) {
-            return isBuiltOn ? comesBefore(table.place, place) : !table.place.equals(place);
+    /** A run, or the correction that is yet to come of one. */
+    private final class Reader {
+        private final Run run;
+        private final Run place;
+        private final @Nullable Run replaced;
+        private final long seen;
+        private @Nullable Set<String> spared;
+
+        Reader(Run run, @Nullable Run replaced, long seen) {
+            this.run = run;
+            this.place = placeOf(run);
+            this.replaced = replaced;
+            this.seen = seen;
         }
 
-        /** It is repaired after all that it heeds. */
-        Run rank() {
-            return isBuiltOn ? place : run;
+        /** It may take a search, so ask last. */
+        boolean heeds(Outdated table) {
+            if (!comesBefore(place, table.place)) {
+                return comesBefore(table.place, place);
+            }
+            if (spared == null) {
+                spared = replaced != null && isRead(replaced) ? descent().builtOn(place, seen) : Set.of();
+            }
+            return !spared.contains(table.place.key());
+        }
+
+        private boolean isRead(Run former) {
+            return runs.all().stream()
+                    .filter(later -> turnOf(later) <= seen && comesBefore(place, later))
+                    .filter(later -> comesBefore(place, placeOf(later)))
+                    .flatMap(later -> provenanceOf(later).readings().stream())
+                    .anyMatch(reading -> runs.wouldShow(former, pathOf(reading)));
         }
     }
 
@@ -59,6 +84,8 @@ public final class StaleTables {
 
     /** Of the runs that stand and have their files, by key, in the order in which to replace them. */
     private final SequencedMap<String, List<Outdated>> stale = new LinkedHashMap<>();
+
+    private @Nullable Descent descent;
 
     StaleTables(PublishedRuns runs) {
         this.runs = runs;
@@ -74,14 +101,32 @@ public final class StaleTables {
         List<Reader> readers = runs.all().stream()
                 .map(run -> readerOf(run, provenanceOf(run).seen()))
                 .sorted(Comparator.<Reader>comparingLong(reader -> turnOf(reader.run))
-                        .thenComparing(Reader::place, PublishedRuns.IN_TURNS))
+                        .thenComparing(reader -> reader.place, PublishedRuns.IN_TURNS))
                 .toList();
         readers.forEach(reader -> judge(reader, accepted));
-        readers.stream()
-                .sorted(Comparator.comparing(Reader::rank, PublishedRuns.IN_TURNS))
-                .map(reader -> reader.run.key())
-                .filter(stale::containsKey)
-                .forEach(key -> stale.putLast(key, stale.get(key)));
+        SequencedMap<String, List<Outdated>> waiting = new LinkedHashMap<>();
+        stale.values().stream()
+                .sorted(Comparator.comparing(tables -> tables.getFirst().place, PublishedRuns.IN_TURNS))
+                .forEach(tables -> waiting.put(tables.getFirst().run.key(), tables));
+        while (!waiting.isEmpty()) {
+            putInOrder(waiting.pollFirstEntry().getValue(), waiting);
+        }
+    }
+
+    /** A run is repaired after all that its repair would be refused for, and otherwise in the order of places. */
+    private void putInOrder(List<Outdated> tables, SequencedMap<String, List<Outdated>> waiting) {
+        Run run = tables.getFirst().run;
+        Reader repair = new Reader(run, run, Long.MAX_VALUE);
+        List<Reading> readings = provenanceOf(run).readings();
+        for (List<Outdated> other : List.copyOf(waiting.values())) {
+            if (other.stream()
+                            .anyMatch(table ->
+                                    readings.stream().anyMatch(reading -> reads(reading, table)) && repair.heeds(table))
+                    && waiting.remove(other.getFirst().run.key()) != null) {
+                putInOrder(other, waiting);
+            }
+        }
+        stale.putLast(run.key(), tables);
     }
 
     /** The run's stale tables, sorted. None once it is replaced or retired. */
@@ -173,8 +218,8 @@ public final class StaleTables {
                     if (table.since > latest
                             && turnOf(table.run) <= seen
                             && seen < table.until
-                            && reader.heeds(table)
-                            && reads(reading, table)) {
+                            && reads(reading, table)
+                            && reader.heeds(table)) {
                         latest = table.since;
                     }
                 }
@@ -223,15 +268,18 @@ public final class StaleTables {
     }
 
     private Reader readerOf(Run run, long seen) {
-        Run place = placeOf(run);
-        boolean isBuiltOn = runs.lineFrom(run.profile().replaces()).stream()
-                .limit(1)
-                .anyMatch(replaced -> runs.all().stream()
-                        .filter(later -> turnOf(later) <= seen && comesBefore(place, later))
-                        .filter(later -> comesBefore(place, placeOf(later)))
-                        .flatMap(later -> provenanceOf(later).readings().stream())
-                        .anyMatch(reading -> runs.wouldShow(replaced, pathOf(reading))));
-        return new Reader(run, place, isBuiltOn);
+        return new Reader(
+                run,
+                runs.lineFrom(run.profile().replaces()).stream().findFirst().orElse(null),
+                seen);
+    }
+
+    private synchronized Descent descent() {
+        if (descent == null) {
+            descent = new Descent(
+                    runs, this::placeOf, run -> Lists.map(provenanceOf(run).readings(), this::pathOf));
+        }
+        return descent;
     }
 
     private Run placeOf(Run run) {
@@ -244,7 +292,7 @@ public final class StaleTables {
         return PublishedRuns.IN_TURNS.compare(one, other) < 0;
     }
 
-    private static long turnOf(Run run) {
+    static long turnOf(Run run) {
         return run.profile().use().turn();
     }
 }

@@ -2,8 +2,10 @@ package reckon.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,72 @@ class StaleTablesTest {
         ledger.publish("night-4-b", night("night-4"));
         ledger.publish("sum-d", profile("sum-b", Waivers.NONE, "sum", BALANCES));
         assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
+    void soDoesOneThatOthersHaveReadAndItIsRepairedBetweenTheNightsAndThem() {
+        String sums = "sum*/sum/*.parquet";
+        nights(2);
+        ledger.publish("sum", report(BALANCES));
+        ledger.publish("year", profile(null, Waivers.NONE, "year", sums));
+        ledger.publish("night-3", night(null));
+        ledger.publish("night-4", night(null));
+        ledger.publish("sum-b", profile("sum", Waivers.NONE, "sum", BALANCES));
+        ledger.publish("year-b", profile("year", Waivers.NONE, "year", sums));
+        ledger.publish("night-3-b", night("night-3"));
+
+        assertThat(stale().madeStaleBy(ledger.run("night-3-b"))).containsExactly("night-4", "sum-b", "year-b");
+        assertThat(refusalOf("year-c", profile("year-b", Waivers.NONE, "year", sums)))
+                .containsSubsequence("'night-4'", "'sum-b'");
+        assertThat(refusalOf("sum-c", profile("sum-b", Waivers.NONE, "sum", BALANCES)))
+                .contains("'night-4'");
+    }
+
+    /** Four pipelines read each other at random, in circles too. Each repair follows the advice. */
+    @Test
+    void anyHistoryIsRepairedInTheAdvisedOrder() {
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(seed);
+            ledger = new Scripted("one");
+            List<List<String>> paths = IntStream.range(0, 4)
+                    .mapToObj(_ -> IntStream.range(0, 4)
+                            .filter(_ -> random.nextInt(3) == 0)
+                            .mapToObj(read -> "p" + read + "-*/t/*.parquet")
+                            .toList())
+                    .toList();
+            List<String> standing = new ArrayList<>();
+            for (int step = 0; step < 16; step++) {
+                String replaced =
+                        step > 2 && random.nextInt(3) == 0 ? standing.get(random.nextInt(standing.size())) : null;
+                String key = replaced == null ? "p" + random.nextInt(4) + "-" + step : replaced + "b";
+                for (int repairs = 0; ; repairs++) {
+                    assertThat(repairs).as("seed %d", seed).isLessThan(40);
+                    Run run = ledger.admit(key, reading(replaced, paths.get(key.charAt(1) - '0')));
+                    assertThat(run.state()).as("seed %d: %s", seed, key).isEqualTo(Run.State.RUNNING);
+                    ledger.publish(key);
+                    standing.remove(replaced);
+                    standing.add(key);
+                    if (staleKeys().isEmpty()) {
+                        break;
+                    }
+                    Run report = ledger.admit(
+                            "all-" + step + "-" + repairs, profile(null, Waivers.NONE, "all", "p*/t/*.parquet"));
+                    replaced = report.result().error().split("'", -1)[1];
+                    key = replaced + "b";
+                }
+            }
+        }
+    }
+
+    private static RunProfile reading(String replaces, List<String> paths) {
+        return new RunProfile(
+                        true,
+                        List.of("t"),
+                        paths,
+                        replaces,
+                        null,
+                        new IndexUse(List.of(), List.of(), List.of(), List.of(), Waivers.NONE))
+                .with(Provenance.of(Lists.map(paths, path -> Reading.ofAll(path, List.of("t")))));
     }
 
     @Test

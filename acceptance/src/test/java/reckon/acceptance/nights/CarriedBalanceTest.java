@@ -12,7 +12,6 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import tools.jackson.databind.JsonNode;
@@ -98,11 +97,13 @@ class CarriedBalanceTest {
         office.publish("year", "CREATE TABLE $own_year AS FROM 'published/$own-sum*/$own_sum/*.parquet'");
         balanceAfter(2);
         office.publish("sum-b", ROLL_UP, "replaces", key("sum"));
-        List<String> stale = madeStale(correct("night-2-b", "night-2", 2));
 
-        ExpectedToFail.because(
-                "it is taken for a link of a chain, which no later night outdates",
-                () -> assertThat(stale).contains(key("sum-b")));
+        assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("sum-b"));
+        String year = "CREATE TABLE $own_year AS FROM 'published/$own-sum*/$own_sum/*.parquet'";
+        assertThat(office.refusal("year-b", year, "replaces", key("year"))).contains(key("sum-b"));
+        office.publish("sum-c", ROLL_UP, "replaces", key("sum-b"));
+        assertThat(table(office.publish("year-c", year, "replaces", key("year")), office.own("$own_year")))
+                .containsExactly("110.00");
     }
 
     @Test

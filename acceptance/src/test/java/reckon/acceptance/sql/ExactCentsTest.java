@@ -238,10 +238,19 @@ class ExactCentsTest {
             add(columns, rounding, new Formula("sum(a / b)" + window, line -> line.all(share, Ratio::plus)));
             add(columns, rounding, new Formula("sum(a - a / 1.2)" + window, line -> line.all(tax, Ratio::plus)));
             add(columns, rounding, new Formula("max(a - a / 1.2)" + window, line -> line.all(tax, greatest)));
-            add(columns, rounding, new Formula("avg(a / n)" + window + " * 3", line -> line.all(daily, Ratio::plus).over(Ratio.of(2))));
+            add(
+                    columns,
+                    rounding,
+                    new Formula(
+                            "avg(a / n)" + window + " * 3",
+                            line -> line.all(daily, Ratio::plus).over(Ratio.of(2))));
         }
         if (window.isEmpty()) {
-            assertExact("", columns, "(SELECT g * %d AS id, a, b, n FROM 'lines/*.parquet') GROUP BY id".formatted(GROUP), GROUP);
+            assertExact(
+                    "",
+                    columns,
+                    "(SELECT g * %d AS id, a, b, n FROM 'lines/*.parquet') GROUP BY id".formatted(GROUP),
+                    GROUP);
         } else {
             assertExact("", columns, "'lines/*.parquet'", 1);
         }

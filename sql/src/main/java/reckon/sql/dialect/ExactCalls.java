@@ -48,7 +48,9 @@ final class ExactCalls {
 
     /** Whether it is a call that rounds, or a cast to exact numbers. */
     static boolean rounds(Operand operand) {
-        return operand.cast().filter(cast -> isExact(cast.type()) || PlainForms.roundsElements(cast)).isPresent()
+        return operand.cast()
+                        .filter(cast -> isExact(cast.type()) || PlainForms.roundsElements(cast))
+                        .isPresent()
                 || operand.call()
                         .filter(call -> Formula.ROUNDINGS.containsKey(call.function()))
                         .isPresent();
@@ -211,7 +213,9 @@ final class ExactCalls {
     private Optional<String> rewritten(Operand operand) {
         Optional<Operand.Cast> cast = operand.cast();
         Optional<Formula> formula = cast.isPresent()
-                ? Optional.of(Formula.of(cast.get().value())).filter(value -> !(value instanceof Formula.Given) && isExact(cast.get().type()))
+                ? Optional.of(Formula.of(cast.get().value()))
+                        .filter(value -> !(value instanceof Formula.Given)
+                                && isExact(cast.get().type()))
                 : Formula.ofOperand(operand);
         if (formula.isEmpty()) {
             return Optional.empty();
@@ -267,9 +271,12 @@ final class ExactCalls {
             }
             case Formula.Aggregate(String function, List<Formula.Carried> arguments, Fragment clauses) -> {
                 words.add(Program.OPERAND);
-                String each = Sql.commas(arguments, argument -> call(
-                        argument.by(), new Formula.Step(Program.AGGREGATED, List.of(argument.value())), key));
-                operands.add(function + "(" + each + ") " + clauses.text(edits(clauses, 0, clauses.size(), clauses.size())));
+                String each = Sql.commas(
+                        arguments,
+                        argument -> call(
+                                argument.by(), new Formula.Step(Program.AGGREGATED, List.of(argument.value())), key));
+                operands.add(
+                        function + "(" + each + ") " + clauses.text(edits(clauses, 0, clauses.size(), clauses.size())));
             }
         }
     }

@@ -87,7 +87,8 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
         Set<String> unbound = new HashSet<>();
         for (String key : Lists.filter(List.copyOf(all.keys().reversed()), key -> !kept.contains(key))) {
             chosen.add(key);
-            if (query.planWith(new ExactCalls(names, chosen::contains, true).text(sql)).isEmpty()) {
+            if (query.planWith(new ExactCalls(names, chosen::contains, true).text(sql))
+                    .isEmpty()) {
                 chosen.remove(key);
                 unbound.add(key);
             }

@@ -158,7 +158,8 @@ sealed interface Formula {
                     ? Optional.of(new Step("/", List.of(renamed(call, "sum"), renamed(call, "count"))))
                     : Optional.empty();
         }
-        Fragment clauses = call.sql().slice(call.sql().closing(call.name() + 1) + 1, call.sql().size());
+        Fragment clauses = call.sql()
+                .slice(call.sql().closing(call.name() + 1) + 1, call.sql().size());
         if (function.equals("min") || function.equals("max")) {
             List<Carried> arguments =
                     List.of(new Carried(ExactFunctions.FRACTION, value), new Carried(ExactFunctions.DOUBLE, value));

@@ -55,7 +55,8 @@ final class FormulaKeys {
     String of(Fragment formula, int place) {
         String key = place + " " + spelt(formula, false);
         if (formula.file().equals(file)) {
-            select = Objects.requireNonNull(selects.floorEntry(formula.at(0).start())).getValue();
+            select = Objects.requireNonNull(selects.floorEntry(formula.at(0).start()))
+                    .getValue();
         }
         if (!split.contains(key)) {
             return key;

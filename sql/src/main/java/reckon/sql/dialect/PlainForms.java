@@ -63,8 +63,9 @@ final class PlainForms {
             for (Operand operand : Operand.startingAt(sql, index)) {
                 List<Fragment.Edit> edits = new ArrayList<>();
                 Fragment whole = sql;
-                operand.cast().filter(cast -> divides(cast.value()) && roundsElements(cast)).ifPresent(cast -> elementsOf(cast)
-                        .forEach(element -> edits.add(edit(whole, element))));
+                operand.cast()
+                        .filter(cast -> divides(cast.value()) && roundsElements(cast))
+                        .ifPresent(cast -> elementsOf(cast).forEach(element -> edits.add(edit(whole, element))));
                 if (!edits.isEmpty()) {
                     sql = Fragment.of(sql.text(edits));
                     break;
@@ -104,9 +105,11 @@ final class PlainForms {
         for (Fragment item : value.items(opening)) {
             if (value.at(0).is("{")) {
                 fieldOf(type, item.at(0).text())
-                        .ifPresent(field -> elements.add(new Operand.Cast(item.slice(2, item.size()), field, cast.isTried())));
+                        .ifPresent(field ->
+                                elements.add(new Operand.Cast(item.slice(2, item.size()), field, cast.isTried())));
             } else if (type.at(type.size() - 1).is("]")) {
-                Fragment each = type.slice(0, type.size() - (type.at(type.size() - 2).is("[") ? 2 : 3));
+                Fragment each =
+                        type.slice(0, type.size() - (type.at(type.size() - 2).is("[") ? 2 : 3));
                 elements.add(new Operand.Cast(item.slice(0, item.next(0, "for")), each, cast.isTried()));
                 if (item.next(0, "for") < item.size()) {
                     break;
@@ -126,7 +129,9 @@ final class PlainForms {
     }
 
     private static Fragment bare(Fragment sql) {
-        return sql.at(0).is("(") && sql.closing(0) == sql.size() - 1 && sql.items(0).size() == 1
+        return sql.at(0).is("(")
+                        && sql.closing(0) == sql.size() - 1
+                        && sql.items(0).size() == 1
                 ? bare(sql.slice(1, sql.size() - 1))
                 : sql;
     }

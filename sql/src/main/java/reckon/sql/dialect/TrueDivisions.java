@@ -54,9 +54,11 @@ final class TrueDivisions {
                         .toList());
         Set<String> quotients = new HashSet<>();
         Set<String> others = new HashSet<>();
-        for (JsonNode node : plans.stream().flatMap(plan -> Nodes.all(plan).stream()).toList()) {
-            keyOf(node).ifPresent(key ->
-                    (Nodes.text(Types.declared(node), "id").equals("DOUBLE") ? quotients : others).add(key));
+        for (JsonNode node :
+                plans.stream().flatMap(plan -> Nodes.all(plan).stream()).toList()) {
+            keyOf(node)
+                    .ifPresent(key ->
+                            (Nodes.text(Types.declared(node), "id").equals("DOUBLE") ? quotients : others).add(key));
         }
         Set<String> both = new HashSet<>(quotients);
         both.retainAll(others);
@@ -88,7 +90,8 @@ final class TrueDivisions {
                 divisions, chosen, key -> "* CAST(" + Sql.literal(MARK + key) + " || random() AS TINYINT)"));
     }
 
-    private String withFactors(SortedMap<Integer, String> divisions, List<String> chosen, Function<String, String> factor) {
+    private String withFactors(
+            SortedMap<Integer, String> divisions, List<String> chosen, Function<String, String> factor) {
         List<Fragment.Edit> edits = new ArrayList<>();
         divisions.forEach((index, key) -> {
             if (chosen.contains(key)) {

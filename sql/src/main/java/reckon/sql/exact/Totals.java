@@ -45,7 +45,8 @@ final class Totals {
     private static Amount.Fraction finite(Amount row) {
         return switch (row) {
             case Amount.Fraction fraction -> fraction;
-            case Amount.Inexact(double value) when Double.isFinite(value) -> {
+            case Amount.Inexact(double value)
+            when Double.isFinite(value) -> {
                 BigDecimal digits = BigDecimal.valueOf(value);
                 int scale = Math.max(0, digits.scale());
                 yield new Amount.Large(digits.setScale(scale).unscaledValue(), BigInteger.TEN.pow(scale));
@@ -55,7 +56,8 @@ final class Totals {
     }
 
     /** From the three sums, which are NULL without a row. */
-    static @Nullable Amount of(@Nullable Amount wholes, @Nullable Amount rests, @Nullable Amount tallies, boolean isMean) {
+    static @Nullable Amount of(
+            @Nullable Amount wholes, @Nullable Amount rests, @Nullable Amount tallies, boolean isMean) {
         if (wholes == null || rests == null || tallies == null) {
             return null;
         }

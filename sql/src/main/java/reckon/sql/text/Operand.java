@@ -34,7 +34,9 @@ public record Operand(Fragment sql, int suffix) {
         int last;
         if (token.is("case") && !continues && !before.is("as")) {
             last = endOfCase(sql, first);
-        } else if (token.nesting() > 0 && (before.name().isEmpty() || isBeforeValue(before)) && !isIndex(token, before)) {
+        } else if (token.nesting() > 0
+                && (before.name().isEmpty() || isBeforeValue(before))
+                && !isIndex(token, before)) {
             last = sql.closing(first);
         } else if (token.kind() != Token.Kind.SYMBOL && !continues && !isBeforeValue(token)) {
             last = sql.callAt(first).isEmpty() ? first : sql.endOfCall(first);
