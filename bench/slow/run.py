@@ -3,7 +3,8 @@
 
 Each folder there is one kind of work that is easy to run slowly, except reports/, which has twenty
 ordinary reports, written by a model. A folder's gen.sql writes the input, and each other file is a
-pipeline. Both engines get the cores that this process may use.
+pipeline. Both engines get the cores that this process may use. Memory and scratch are as the
+operating system sees them.
 """
 
 import argparse
@@ -17,11 +18,14 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import chdir, contextmanager, suppress
+from contextlib import chdir, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from slow.usage import Usage, processes_naming, watched
 
 HOME = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).resolve().parent / "cases"
@@ -42,33 +46,34 @@ class Case:
 @dataclass(frozen=True)
 class Timing:
     seconds: float
-    cpu_seconds: float
+    usage: Usage
     rows: str  # a glob of Parquet files
 
 
-def connect(scratch: Path) -> duckdb.DuckDBPyConnection:
+def connect(scratch: Path, memory: str = "8GB") -> duckdb.DuckDBPyConnection:
     database = duckdb.connect(
-        config={"threads": CORES, "memory_limit": "8GB", "temp_directory": str(scratch / "duckdb")}
+        config={"threads": CORES, "memory_limit": memory, "temp_directory": str(scratch / "duckdb")}
     )
     database.execute("SET enable_progress_bar = false")
     return database
 
 
-def generate(kind: str, folder: Path, scratch: Path) -> Path:
-    data = folder / kind
+def generate(kind: str, folder: Path, scale: float, scratch: Path) -> Path:
+    data = folder / (kind if scale == 1 else f"{kind}-{scale}")
     if not data.exists():
         folder.mkdir(parents=True, exist_ok=True)
         new = Path(tempfile.mkdtemp(prefix=f".{kind}-", dir=folder))
         script = CASES / kind / "gen.sql"
         if script.exists():
             with chdir(new), connect(scratch) as database:
+                database.execute("SET VARIABLE scale = ?", [scale])
                 database.execute(script.read_text(encoding="utf-8"))
         new.chmod(0o755)
         new.rename(data)
     return data
 
 
-def select(names: list[str], folder: Path, scratch: Path) -> list[Case]:
+def select(names: list[str], folder: Path, scale: float, scratch: Path) -> list[Case]:
     files: list[Path] = []
     for name in names or ["*"]:
         found = sorted(CASES.glob(f"{name}.sql" if "/" in name else f"{name}/*.sql"))
@@ -80,18 +85,21 @@ def select(names: list[str], folder: Path, scratch: Path) -> list[Case]:
         parts = TABLE.match(file.read_text(encoding="utf-8"))
         if not parts:
             sys.exit(f"{file} does not end with a CREATE TABLE")
-        data = generate(file.parent.name, folder, scratch)
+        data = generate(file.parent.name, folder, scale, scratch)
         cases.append(Case(f"{file.parent.name}/{file.stem}", data, *parts.groups()))
     return cases
 
 
-def on_duckdb(case: Case, scratch: Path) -> Timing:
+def on_duckdb(case: Case, memory: str, scratch: Path) -> Timing:
     result = scratch / "expected.parquet"
-    with chdir(case.data), connect(scratch) as database:
+    with chdir(case.data), connect(scratch, memory) as database:
         database.execute("CREATE MACRO next_number(series, ordinal) AS ordinal;" + case.views)
-        start, cpu = time.perf_counter(), time.process_time()
-        database.sql(case.query).write_parquet(str(result))
-        return Timing(time.perf_counter() - start, time.process_time() - cpu, str(result))
+        with watched([Path("/proc/self")], str(scratch / "duckdb")) as usage:
+            start = time.perf_counter()
+            database.sql(case.query).write_parquet(str(result))
+            seconds = time.perf_counter() - start
+        usage.written_bytes -= result.stat().st_size
+        return Timing(seconds, usage, str(result))
 
 
 @dataclass(frozen=True)
@@ -107,29 +115,20 @@ class Cluster:
             raise ChildProcessError((done.stderr or done.stdout).strip())
         return done.stdout
 
-    def cpu_seconds(self) -> float:
-        """Of the processes whose command line names the cluster's folder."""
-        ticks = 0
-        for process in Path("/proc").glob("[0-9]*"):
-            with suppress(OSError):
-                if bytes(self.folder) + b"/" in (process / "cmdline").read_bytes():
-                    fields = (process / "stat").read_bytes().rpartition(b")")[2].split()
-                    ticks += int(fields[11]) + int(fields[12])
-        return ticks / os.sysconf("SC_CLK_TCK")
-
     def run(self, case: Case, scratch: Path, timeout: int) -> Timing:
         key = f"{case.name.replace('/', '-')}-{time.time_ns()}"
         # A series of its own gives each run the numbers from 1.
         query = case.query.replace("next_number('", f"next_number('{key}")
         file = scratch / "pipeline.sql"
         file.write_text(f"{case.views}CREATE TABLE {case.table} AS {query};\n", encoding="utf-8")
-        cpu = self.cpu_seconds()
         options = ["--key", key, "--deadline", f"{timeout}s", "--json"]
-        status = json.loads(
-            self.call("run", file, "--input", case.data, "--cluster", self.folder, *options)
-        )
-        rows = f"{status['output']}/{case.table}/*.parquet"
-        return Timing(status["seconds"], self.cpu_seconds() - cpu, rows)
+        with watched(processes_naming(self.folder), "/scratch/") as usage:
+            status = json.loads(
+                self.call("run", file, "--input", case.data, "--cluster", self.folder, *options)
+            )
+        table = Path(status["output"]) / case.table
+        usage.written_bytes -= sum(part.stat().st_size for part in table.glob("*.parquet"))
+        return Timing(status["seconds"], usage, f"{table}/*.parquet")
 
 
 @contextmanager
@@ -174,7 +173,17 @@ def difference(expected: str, actual: str, scratch: Path) -> str | None:
 
 def summary(timings: list[Timing]) -> str:
     seconds = " ".join(f"{timing.seconds:.2f}" for timing in timings)
-    return f"{seconds} ({statistics.median(timing.cpu_seconds for timing in timings):.1f})"
+    return f"{seconds} ({statistics.median(timing.usage.cpu_seconds for timing in timings):.1f})"
+
+
+def room(timings: list[Timing]) -> str:
+    """Of the worst pass."""
+    usages = [timing.usage for timing in timings]
+    return (
+        f"memory {max(usage.peak_memory_bytes for usage in usages) / 1e9:.2f} GB, scratch"
+        f" {max(0, *(usage.written_bytes for usage in usages)) / 1e9:.2f} GB written and"
+        f" {max(usage.peak_scratch_bytes for usage in usages) / 1e9:.2f} at the peak"
+    )
 
 
 def measure(case: Case, cluster: Cluster, args: argparse.Namespace, scratch: Path) -> bool:
@@ -184,7 +193,7 @@ def measure(case: Case, cluster: Cluster, args: argparse.Namespace, scratch: Pat
         for _ in range(args.passes):
             ours.append(cluster.run(case, scratch, args.timeout))
             if not args.no_duckdb:
-                theirs.append(on_duckdb(case, scratch))
+                theirs.append(on_duckdb(case, args.duckdb_memory, scratch))
     except ChildProcessError as error:
         print(f"{case.name:32} FAILED: {error}", flush=True)
         return False
@@ -195,6 +204,9 @@ def measure(case: Case, cluster: Cluster, args: argparse.Namespace, scratch: Pat
         share = statistics.median(timing.seconds for timing in ours) / allowed
         line += f" DuckDB {summary(theirs):26} {share:.2f} of the target, {wrong or 'equal rows'}"
     print(line, flush=True)
+    for engine, timings in (("Reckon", ours), ("DuckDB", theirs)):
+        if timings:
+            print(f"{'':32} {engine} {room(timings)}", flush=True)
     return not wrong
 
 
@@ -204,6 +216,8 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", help="KIND or KIND/PIPELINE; by default all")
     parser.add_argument("--passes", type=int, default=3, help="0 only generates")
     parser.add_argument("--worker-memory", default="2g")
+    parser.add_argument("--duckdb-memory", default="8GB")
+    parser.add_argument("--scale", type=float, default=1, help="of the rows of wide-rows")
     parser.add_argument("--timeout", type=int, default=60, help="seconds for each run of Reckon")
     parser.add_argument("--no-duckdb", action="store_true", help="and so check nothing")
     parser.add_argument("--cluster", type=Path, help="a running cluster, in place of a new one")
@@ -215,7 +229,7 @@ def main() -> None:
     scratch = Path(tempfile.mkdtemp(prefix="reckon-slow-"))
     os.environ["XDG_DATA_HOME"] = str(scratch)
     try:
-        cases = select(args.cases, args.folder.resolve(), scratch)
+        cases = select(args.cases, args.folder.resolve(), args.scale, scratch)
         if args.passes == 0:
             return
         print("Seconds of each pass (median CPU seconds). Target: 1.25 times DuckDB plus 0.3 s.")
