@@ -23,9 +23,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from slow.usage import Usage, processes_naming, watched
+from usage import Usage, processes_naming, watched
 
 HOME = Path(__file__).resolve().parents[2]
 CASES = Path(__file__).resolve().parent / "cases"
@@ -54,7 +52,7 @@ def connect(scratch: Path, memory: str = "8GB") -> duckdb.DuckDBPyConnection:
     database = duckdb.connect(
         config={"threads": CORES, "memory_limit": memory, "temp_directory": str(scratch / "duckdb")}
     )
-    database.execute("SET enable_progress_bar = false")
+    database.execute("SET enable_progress_bar = false; SET preserve_insertion_order = false")
     return database
 
 
@@ -121,7 +119,7 @@ class Cluster:
         query = case.query.replace("next_number('", f"next_number('{key}")
         file = scratch / "pipeline.sql"
         file.write_text(f"{case.views}CREATE TABLE {case.table} AS {query};\n", encoding="utf-8")
-        options = ["--key", key, "--deadline", f"{timeout}s", "--json"]
+        options = ["--key", key, "--deadline", f"{timeout}s", "--json", "--again"]
         with watched(processes_naming(self.folder), "/scratch/") as usage:
             status = json.loads(
                 self.call("run", file, "--input", case.data, "--cluster", self.folder, *options)
@@ -194,7 +192,7 @@ def measure(case: Case, cluster: Cluster, args: argparse.Namespace, scratch: Pat
             ours.append(cluster.run(case, scratch, args.timeout))
             if not args.no_duckdb:
                 theirs.append(on_duckdb(case, args.duckdb_memory, scratch))
-    except ChildProcessError as error:
+    except (ChildProcessError, duckdb.OutOfMemoryException) as error:
         print(f"{case.name:32} FAILED: {error}", flush=True)
         return False
     line, wrong = f"{case.name:32} Reckon {summary(ours):28}", None

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -56,13 +57,16 @@ final class HeldRows implements AutoCloseable {
 
     private final MemoryBudget.Share share;
     private final Supplier<Path> folder;
+    private final LongConsumer onDisk;
     private final List<Part> parts = new ArrayList<>();
     private @Nullable FileChannel file;
     private long rows;
     private long fileBytes;
     private boolean closed;
 
-    HeldRows(MemoryBudget.Share share, Supplier<Path> folder) {
+    /** @param onDisk learns of the bytes that are written, and as negative ones of those that are deleted */
+    HeldRows(MemoryBudget.Share share, Supplier<Path> folder, LongConsumer onDisk) {
+        this.onDisk = onDisk;
         this.share = share;
         this.folder = folder;
     }
@@ -189,6 +193,7 @@ final class HeldRows implements AutoCloseable {
                 fileBytes += page.length;
             }
             writeAt(offset, head.putInt(checksum(head.array(), head.position())).array());
+            onDisk.accept(fileBytes - offset);
             return new Part.OnDisk(offset, fileBytes, 1, columns);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -249,6 +254,7 @@ final class HeldRows implements AutoCloseable {
 
     @Override
     public void close() {
+        onDisk.accept(closed ? 0 : -fileBytes);
         closed = true;
         parts.clear();
         share.release();

@@ -74,7 +74,7 @@ final class MemoryBudget implements AutoCloseable {
     }
 
     HeldRows hold(Slot slot) {
-        HeldRows rows = new HeldRows(share(), slot::scratch);
+        HeldRows rows = new HeldRows(share(), slot::scratch, slot::noteSpilled);
         held.add(rows);
         return rows;
     }

@@ -55,6 +55,7 @@ final class Slot {
     }
 
     synchronized void end() {
+        noteSpilled(-spilledBytes);
         attempt = null;
         databaseChecked = false;
         if (database != null) {
@@ -88,10 +89,18 @@ final class Slot {
                 ? null
                 : scratch.resolve(SPILL_FOLDER).toFile().listFiles();
         if (files != null) {
-            spilledBytes = Math.max(
-                    spilledBytes, Stream.of(files).mapToLong(File::length).sum());
+            long more = Math.max(0, Stream.of(files).mapToLong(File::length).sum() - spilledBytes);
+            spilledBytes += more;
+            noteSpilled(more);
         }
         return spilledBytes;
+    }
+
+    /** See {@link reckon.plan.TaskPorts#spilled}. */
+    synchronized void noteSpilled(long bytes) {
+        if (attempt != null && bytes != 0) {
+            attempt.ports().spilled(bytes);
+        }
     }
 
     long duckBytes() {

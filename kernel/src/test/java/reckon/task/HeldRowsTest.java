@@ -17,7 +17,7 @@ class HeldRowsTest {
     @Test
     void rowsOnDiskTakeNoHeap() {
         int batches = 40_000;
-        try (HeldRows held = new HeldRows(new MemoryBudget(0, _ -> {}).share(), () -> folder)) {
+        try (HeldRows held = new HeldRows(new MemoryBudget(0, _ -> {}).share(), () -> folder, _ -> {})) {
             long before = liveBytes();
             for (int i = 0; i < batches; i++) {
                 held.add(row(i, 32));
@@ -34,7 +34,7 @@ class HeldRowsTest {
 
     @Test
     void aReaderKeepsItsPlaceWhileRowsAreAddedAndSpilled() {
-        try (HeldRows held = new HeldRows(new MemoryBudget(1 << 20, _ -> {}).share(), () -> folder)) {
+        try (HeldRows held = new HeldRows(new MemoryBudget(1 << 20, _ -> {}).share(), () -> folder, _ -> {})) {
             var rows = held.read();
             for (int i = 0; i < 60; i++) {
                 if (i % 5 < 2) {

@@ -64,7 +64,7 @@ class ScarceMemoryTest {
 
     @Test
     void spilledRowsAreReadByColumn(@TempDir Path folder) {
-        try (HeldRows held = new HeldRows(new MemoryBudget(0, _ -> {}).share(), () -> folder)) {
+        try (HeldRows held = new HeldRows(new MemoryBudget(0, _ -> {}).share(), () -> folder, _ -> {})) {
             held.add(new Batch(
                     2,
                     List.of(

@@ -5,12 +5,17 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 import reckon.exchange.Job;
+import reckon.exchange.Page;
 import reckon.plan.TaskPorts;
 
 /** A job's blocks as the kernel sees them. */
-record JobPorts(Job job, PageStore store, Map<Integer, String> groups) implements TaskPorts {
+record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integer, PagePacker> packers)
+        implements TaskPorts {
+    /** A large edge has files of its own for so many runs of partitions, which go as their readers end if it is streamed. */
+    private static final int BANDS = 8;
+
     JobPorts(Job job, PageStore store) {
-        this(job, store, new HashMap<>());
+        this(job, store, new HashMap<>(), new HashMap<>());
     }
 
     /** An edge's pages are freed together. Each keeps the name, and a copy for each would double what the collector visits. */
@@ -20,27 +25,32 @@ record JobPorts(Job job, PageStore store, Map<Integer, String> groups) implement
 
     @Override
     public Iterator<byte[]> receive(int edge) {
-        return job.pages(edge).stream().map(store::read).iterator();
+        return store.unpacked(job.pages(edge));
     }
 
     @Override
     public Map<Integer, Ahead> folded() {
         Map<Integer, Ahead> ahead = new TreeMap<>();
         job.folded()
-                .forEach((fold, state) -> ahead.put(
-                        fold,
-                        new Ahead(
-                                state,
-                                edge -> job.unfolded(fold, edge).stream()
-                                        .map(store::read)
-                                        .iterator())));
+                .forEach((fold, state) ->
+                        ahead.put(fold, new Ahead(state, edge -> store.unpacked(job.unfolded(fold, edge)))));
         return ahead;
     }
 
     @Override
     public void send(int edge, int partition, byte[] page, int rows) {
         String group = groups.computeIfAbsent(edge, id -> groupOf(job.run(), id));
-        job.add(edge, partition, store.put(group, page), rows);
+        Page stored = job.outgrowsMemory(edge)
+                ? store.putOnDisk(
+                        (group + "." + (long) partition * BANDS / job.partitions(edge)).intern(),
+                        packers.computeIfAbsent(edge, _ -> new PagePacker()).pack(page))
+                : store.put(group, page);
+        job.add(edge, partition, stored, rows);
+    }
+
+    @Override
+    public void spilled(long bytes) {
+        store.meter().add(job.run(), bytes);
     }
 
     @Override

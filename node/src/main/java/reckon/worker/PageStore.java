@@ -2,6 +2,7 @@ package reckon.worker;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -118,6 +119,34 @@ final class PageStore {
             page.free();
             throw failure(e);
         }
+    }
+
+    /** For a page that would only push others out of memory. */
+    Page putOnDisk(String group, byte[] bytes) {
+        var page = new StoredPage(group, bytes);
+        try {
+            SpillFiles.Extent extent = files.write(group, bytes);
+            synchronized (this) {
+                page.extent = extent;
+                page.bytes = null;
+            }
+            return page;
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    /** The pages as their producers' tasks made them. Each is read when it is asked for. */
+    Iterator<byte[]> unpacked(List<Page> pages) {
+        return pages.stream().map(this::read).map(PagePacker::unpack).iterator();
+    }
+
+    long budgetBytes() {
+        return budgetBytes;
+    }
+
+    ScratchMeter meter() {
+        return files.meter();
     }
 
     synchronized boolean isShortOfRoom() {

@@ -25,6 +25,7 @@ final class SpillFiles {
 
     static final class Segment {
         private final String group;
+        private final String run;
         private final Path path;
         private long size;
         private int extents;
@@ -34,6 +35,7 @@ final class SpillFiles {
 
         private Segment(String group, Path path) {
             this.group = group;
+            this.run = group.substring(0, Math.max(0, group.lastIndexOf('/')));
             this.path = path;
         }
 
@@ -72,6 +74,7 @@ final class SpillFiles {
     private final Path folder;
     private final long limitBytes;
     private final Executor deleter;
+    private final ScratchMeter meter = new ScratchMeter();
     private final Map<String, Segment> growing = new HashMap<>();
     private long usedBytes;
     private long lastFile;
@@ -82,6 +85,7 @@ final class SpillFiles {
         this.deleter = deleter;
     }
 
+    /** @param group the name of a run, a slash, and whatever tells its groups apart */
     Extent write(String group, byte[] bytes) throws IOException {
         Extent extent = reserve(group, bytes.length);
         try {
@@ -122,6 +126,7 @@ final class SpillFiles {
         segment.size += bytes;
         segment.extents++;
         usedBytes += bytes;
+        meter.add(segment.run, bytes);
         return extent;
     }
 
@@ -136,8 +141,13 @@ final class SpillFiles {
         if (--segment.extents == 0) {
             growing.remove(segment.group, segment);
             usedBytes -= segment.size;
+            meter.add(segment.run, -segment.size);
             deleter.execute(segment::delete);
         }
+    }
+
+    ScratchMeter meter() {
+        return meter;
     }
 
     Path folder() {

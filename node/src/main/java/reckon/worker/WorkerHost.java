@@ -40,6 +40,7 @@ import reckon.plan.Fold;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
+import reckon.plan.ScratchUse;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
@@ -292,6 +293,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         String run = begin.shape().run();
         idle = false;
         gate.lookAgain();
+        store.meter().begin(run);
         works.put(run, plans.add(begin.work(), packed -> Work.decode(seal.open(run, packed))));
     }
 
@@ -361,11 +363,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private void fold(Fold fold, FoldStep step) {
         ThreadMXBean clock = ManagementFactory.getThreadMXBean();
         long begunNanos = clock.getCurrentThreadCpuTime();
-        Fold.Outcome outcome = runner.fold(
-                fold,
-                step.state(),
-                edge -> step.pages(edge).stream().map(store::read).iterator(),
-                step.isLast());
+        Fold.Outcome outcome = runner.fold(fold, step.state(), edge -> store.unpacked(step.pages(edge)), step.isLast());
         long millis = Math.round((clock.getCurrentThreadCpuTime() - begunNanos) / 1e6);
         onCore(now -> core.folded(step, outcome, millis, now));
     }
@@ -438,6 +436,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         RunPlans.Plan plan = works.remove(run);
         folds.remove(run);
         gauges.forget(run);
+        store.meter().end(run);
         if (plan != null) {
             plans.drop(plan);
             var forgotten = CompletableFuture.runAsync(() -> runner.forget(RunRequest.runIdOf(run)), chores);
@@ -483,6 +482,16 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void drained() {
         drained.complete(true);
+    }
+
+    @Override
+    public long blockMemoryBytes() {
+        return store.budgetBytes();
+    }
+
+    @Override
+    public ScratchUse scratchOf(String run) {
+        return store.meter().of(run);
     }
 
     @Override

@@ -26,6 +26,9 @@ public interface TaskPorts {
     /** One of its joins or unnests has made {@link reckon.plan.revise.Made#MULTIPLIED_ROWS} rows, and is not done. */
     default void multiplied() {}
 
+    /** It has written so many bytes to disk for lack of memory, or if negative, deleted them. Any thread may call. */
+    default void spilled(long bytes) {}
+
     /** Whether the attempt is no longer wanted. Any thread may ask. */
     boolean isCancelled();
 }

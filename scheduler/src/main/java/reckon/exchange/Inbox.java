@@ -148,8 +148,9 @@ final class Inbox {
                 && edge.spread() != Spread.BROADCAST
                 && ++slot.reads >= edge.consumers().size()) {
             slot.blocks().forEach(Block::cool);
-            // A streamed block is nowhere else, and the task may have to run again.
-            slot.unwanted |= !edge.forgets();
+            // A streamed block is nowhere else, and the task may have to run again. But a large edge is streamed to
+            // spare the disk.
+            slot.unwanted |= !edge.forgets() || run.withholders.containsKey(slot.edge);
         }
         dropIfUnwanted(slot);
     }

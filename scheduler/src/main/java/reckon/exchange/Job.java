@@ -21,6 +21,7 @@ import reckon.protocol.Result;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.RunShape.Spread;
+import reckon.protocol.Topology;
 
 /** An attempt with all of its input. While it executes, only the thread that executes it adds output. */
 public final class Job {
@@ -35,6 +36,10 @@ public final class Job {
     /** The time that went into its states, but for those of broadcasts, which any worker may have. */
     long foldedMillis;
 
+    /** By edge: what it has sent, and how much of that may stay in memory. */
+    private final long[] sentBytes;
+
+    private final double[] roomBytes;
     private final RunShape shape;
     private final Map<Integer, List<Block>> inputs;
     private final Map<Integer, Draft[]> drafts = new HashMap<>();
@@ -51,6 +56,8 @@ public final class Job {
         this.assign = assign;
         this.shape = shape;
         this.inputs = inputs;
+        sentBytes = new long[shape.edges().size()];
+        roomBytes = new double[sentBytes.length];
         for (int edge : shape.stages().get(stage()).outputs()) {
             drafts.put(edge, new Draft[shape.edges().get(edge).blocksPerAttempt()]);
         }
@@ -136,6 +143,32 @@ public final class Job {
         }
         partitions[place].pages.add(page);
         partitions[place].rows += rows;
+        sentBytes[edge] += page.bytes();
+    }
+
+    /** Before it executes. */
+    void allow(BlockRoom room, RunShape now) {
+        shape.stages().get(stage()).outputs().forEach(edge -> roomBytes[edge] = room.forTask(edge, now));
+    }
+
+    void charge(BlockRoom room, RunShape now) {
+        shape.stages().get(stage()).outputs().forEach(edge -> room.charge(edge, sentBytes[edge], now));
+    }
+
+    public int partitions(int edge) {
+        return shape.edges().get(edge).partitions();
+    }
+
+    /** Whether the edge's pages will end on the disk anyway, so that they should go there at once. */
+    public boolean outgrowsMemory(int edge) {
+        return (double) sentBytes[edge] > roomBytes[edge]
+                && shape.edges().get(edge).spread() != Spread.BROADCAST;
+    }
+
+    /** In a grid nobody has a connection to every other worker, to call it by. */
+    private boolean withholds(int edge) {
+        EdgeShape edgeShape = shape.edges().get(edge);
+        return outgrowsMemory(edge) && edgeShape.goesToHomes() && shape.topology() != Topology.GRID;
     }
 
     /** See {@link reckon.plan.TaskPorts#multiplied}. Any thread may call. */
@@ -183,6 +216,7 @@ public final class Job {
         for (int index = 0; index < made.length; index++) {
             made[index] = restored != null ? restored.made()[index] : digestOf(edges.get(index), report);
             addBlocks(edges.get(index), made[index], output);
+            output.withheld.set(edges.get(index), withholds(edges.get(index)));
         }
         long[] seen = restored != null
                 ? restored.seen()

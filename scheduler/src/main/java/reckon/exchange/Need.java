@@ -2,7 +2,10 @@ package reckon.exchange;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,7 @@ final class Need {
     static final int MOST_DIRECT_PULLS = 128;
 
     /** The parts of the worker through which blocks come. */
-    record Sources(Inbox inbox, Outputs outputs, Routes routes) {}
+    record Sources(Inbox inbox, Outputs outputs, Routes routes, Withholding withholding) {}
 
     private static final class Pull {
         final long begunMillis;
@@ -53,12 +56,15 @@ final class Need {
     private final Inbox inbox;
     private final Outputs outputs;
     private final Routes routes;
+    private final Withholding withholding;
     private final long begunMillis;
+    private final Set<String> called = new LinkedHashSet<>();
     private final List<Pull> pulls = new ArrayList<>();
     /** The producers that are being pulled, or that the leader will name a source for. */
     private final BitSet sought = new BitSet();
 
     private boolean patient = true;
+    private long calledMillis;
 
     Need(long attempt, Order.Input input, Slot slot, RunContext run, Sources sources) {
         this.attempt = attempt;
@@ -68,15 +74,31 @@ final class Need {
         this.inbox = sources.inbox();
         this.outputs = sources.outputs();
         this.routes = sources.routes();
+        this.withholding = sources.withholding();
         this.begunMillis = run.now();
     }
 
     void begin() {
+        call();
         Source source = input.source();
         if (source != null) {
             pull(source.producers().length == 0 ? new Source(source.address(), unsought(), new long[0]) : source);
         }
         askLeader();
+    }
+
+    /** Asks for the blocks that are withheld. A reader that expects no pushes asks the leader anyway. */
+    void call() {
+        for (String holder : run.withholders.getOrDefault(slot.edge, Collections.emptySortedSet())) {
+            if (patient
+                    && input.patienceMillis() > 0
+                    && !slot.isComplete()
+                    && !run.avoided.contains(holder)
+                    && called.add(holder)) {
+                calledMillis = run.now();
+                withholding.call(holder, slot.edge, slot.partition);
+            }
+        }
     }
 
     void pull(Source source) {
@@ -159,11 +181,20 @@ final class Need {
     }
 
     private void askLeader() {
-        patient &=
-                input.patienceMillis() > 0 && quietMillis(begunMillis) < input.patienceMillis() + run.transitMillis();
+        patient &= input.patienceMillis() > 0
+                && (quietMillis(begunMillis) < input.patienceMillis() + run.transitMillis() || areCallsUnderWay());
         if (!patient && !slot.isComplete()) {
             report(unsought(), null);
         }
+    }
+
+    /** The blocks come from their holders' disks, behind those of the readers that called earlier. */
+    private boolean areCallsUnderWay() {
+        return called.stream()
+                        .filter(holder -> !holder.equals(run.self))
+                        .anyMatch(holder ->
+                                run.now() - Math.max(calledMillis, inbox.pieceMillis(holder)) < run.askAgainMillis())
+                && run.now() - calledMillis < NO_BLOCKS_MILLIS;
     }
 
     private long quietMillis(long sinceMillis) {
@@ -212,6 +243,7 @@ final class Need {
     }
 
     void avoid(List<String> addresses) {
+        patient &= Collections.disjoint(called, addresses);
         List.copyOf(pulls).stream()
                 .filter(pull -> addresses.contains(pull.source.address()))
                 .forEach(this::abandon);

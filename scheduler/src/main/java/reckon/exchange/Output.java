@@ -1,12 +1,14 @@
 package reckon.exchange;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Edge;
+import reckon.protocol.Homes;
 import reckon.protocol.Renumbering;
 import reckon.protocol.Result;
 import reckon.protocol.RunShape;
@@ -22,6 +24,9 @@ final class Output {
     Result result;
     /** Its durable blocks are synced, so the leader may know of it. */
     boolean counts;
+
+    /** The edges that are left to {@link Withholding}. */
+    final BitSet withheld = new BitSet(0);
 
     Output(RunShape shape) {
         this.shape = shape;
@@ -87,6 +92,17 @@ final class Output {
         heir.result = ids.of(Objects.requireNonNull(result));
         heir.counts = counts;
         return heir;
+    }
+
+    /** Whether a partition's block is dropped when this worker has it. A reader looks for a streamed block only at its first home. */
+    boolean forgetsOnceAt(String address, Block block, RunShape now) {
+        EdgeShape edge = now.edges().get(block.edge);
+        int reader = edge.consumers().getFirst();
+        Homes homes = now.homes().get(reader);
+        return edge.forgets()
+                && !Objects.requireNonNull(result).whole()
+                && homes.current(block.partition) == homes.first(block.partition)
+                && now.home(reader, block.partition).address().equals(address);
     }
 
     void forget(Block block) {

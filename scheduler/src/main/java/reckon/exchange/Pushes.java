@@ -2,7 +2,6 @@ package reckon.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -100,7 +99,7 @@ final class Pushes {
     private void toHomes(int id, List<Output> held, BiPredicate<Integer, Integer> isWanted, boolean byRelay) {
         EdgeShape edge = run.edge(id);
         for (Output output : held) {
-            List<Block> blocks = output.blocks(id);
+            List<Block> blocks = output.withheld.get(id) ? List.of() : output.blocks(id);
             // Each worker starts at another partition, so that they do not all send to the same home at once.
             for (int step = 0; step < blocks.size(); step++) {
                 Block block = blocks.get((run.place() + 1 + step) % blocks.size());
@@ -124,12 +123,8 @@ final class Pushes {
     }
 
     private void toHome(EdgeShape edge, Output output, Block block, boolean byRelay) {
-        Homes homes = run.shape().homes().get(edge.consumers().getFirst());
         Peer home = run.shape().home(edge.consumers().getFirst(), block.partition);
-        // A reader looks for a streamed block only at its first home.
-        boolean forgets = edge.forgets()
-                && !Objects.requireNonNull(output.result).whole()
-                && homes.current(block.partition) == homes.first(block.partition);
+        boolean forgets = output.forgetsOnceAt(home.address(), block, run.shape());
         deliver(home, block, byRelay, () -> {
             block.firstTaker = block.firstTaker == null ? home : block.firstTaker;
             if (forgets) {

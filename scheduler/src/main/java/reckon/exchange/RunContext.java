@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import reckon.plan.Lists;
 import reckon.protocol.Grid;
@@ -30,6 +31,11 @@ final class RunContext {
     final String self;
     final Set<String> avoided = new HashSet<>();
 
+    final BlockRoom blockRoom;
+
+    /** By edge, the workers that have said that they withhold blocks of it. */
+    final Map<Integer, SequencedSet<String>> withholders = new HashMap<>();
+
     private final Map<String, Long> movingMillis = new HashMap<>();
 
     /** By the size that the roster had. */
@@ -45,6 +51,7 @@ final class RunContext {
         this.effects = effects;
         this.self = session.worker.address();
         reshape(shape);
+        blockRoom = new BlockRoom(effects.blockMemoryBytes(), shape.edges().size());
     }
 
     void reshape(RunShape next) {

@@ -63,6 +63,7 @@ final class Slots {
             ready.remove(job);
             executing.put(job, run);
             run.folding.handOver(job);
+            job.allow(run.context.blockRoom, run.context.shape());
             effects.execute(job);
             run.started(job);
         }

@@ -2,6 +2,7 @@ package reckon.exchange;
 
 import java.util.List;
 import java.util.OptionalLong;
+import reckon.plan.ScratchUse;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
@@ -49,6 +50,15 @@ public interface WorkerEffects {
     /** Whether blocks take more than {@link WorkerCore#ROOMY_SHARE} of their memory. */
     default boolean isShortOfRoom() {
         return false;
+    }
+
+    /** The memory for blocks, beyond which they go to disk. */
+    default long blockMemoryBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    default ScratchUse scratchOf(String run) {
+        return ScratchUse.NONE;
     }
 
     /** After {@link WorkerCore#drain}: the process may end. It may be called again. */

@@ -2,6 +2,7 @@ package reckon.exchange;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.ScratchUse;
 import reckon.plan.TaskReport;
 import reckon.plan.revise.Inheritance;
 import reckon.protocol.Order;
@@ -39,6 +41,7 @@ final class WorkerRun {
     private final Pushes pushes;
     private final HeldPushes held;
     private final Handovers handovers;
+    private final Withholding withholding;
     private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
     private final Map<Long, Storing> storing = new LinkedHashMap<>();
     private final Map<Long, Result> remembered = new LinkedHashMap<>();
@@ -48,6 +51,7 @@ final class WorkerRun {
 
     private Order.@Nullable Tally tally;
     private boolean hasReportedDiskFull;
+    private ScratchUse reportedScratch = ScratchUse.NONE;
 
     WorkerRun(RunContext context, Slots slots) {
         this.context = context;
@@ -64,6 +68,7 @@ final class WorkerRun {
         pushes = new Pushes(context, outputs, routes, broadcasts);
         handovers = new Handovers(context, outbox, outputs, pushes);
         held = new HeldPushes(context, pushes, routes, this::hasTaskOfStage);
+        withholding = new Withholding(context, routes, message -> take(message, List.of()));
     }
 
     private void entered(Block block, Slot slot) {
@@ -84,7 +89,7 @@ final class WorkerRun {
             }
             case Order.Assign assign -> {
                 assign.inputs().forEach(input -> routes.markRead(input.edge()));
-                var sources = new Need.Sources(inbox, outputs, routes);
+                var sources = new Need.Sources(inbox, outputs, routes, withholding);
                 var attempt = new Gathering(assign, context, sources, job -> slots.add(job, this));
                 attempts.put(assign.attempt(), attempt);
                 attempt.begin();
@@ -132,11 +137,17 @@ final class WorkerRun {
             broadcasts.mendTrees();
         }
         pushes.follow(before);
+        withholding.follow(before);
         eachNeed(need -> need.avoid(gone));
         replication.tick();
     }
 
     void receive(PeerMessage message, List<Page> pages) {
+        take(message, pages);
+        flush();
+    }
+
+    private void take(PeerMessage message, List<Page> pages) {
         switch (message) {
             case PeerMessage.Blocks blocks -> {
                 boolean stored = inbox.assemble(blocks, pages, this::arrived);
@@ -150,8 +161,14 @@ final class WorkerRun {
             case PeerMessage.HandedOver handed -> handovers.take(handed.result());
             case PeerMessage.Seal seal -> replication.seal(seal);
             case PeerMessage.Sealed sealed -> replication.sealed(sealed);
+            case PeerMessage.Withheld notice -> {
+                context.withholders
+                        .computeIfAbsent(notice.edge(), _ -> new LinkedHashSet<>())
+                        .add(notice.from());
+                eachNeed(Need::call);
+            }
+            case PeerMessage.Call call -> withholding.answer(call);
         }
-        flush();
     }
 
     private void flush() {
@@ -219,6 +236,9 @@ final class WorkerRun {
         Output output = job.isCancelled() ? null : job.complete(report, millis);
         if (output != null) {
             outputs.add(job.attempt(), output);
+            job.charge(context.blockRoom, context.shape());
+            withholding.add(output);
+            reportScratch();
             if (job.assign.push()) {
                 outputs.forward(job.stage(), output);
                 held.add(Objects.requireNonNull(output.result));
@@ -229,6 +249,14 @@ final class WorkerRun {
         close(attemptOf(job), output != null);
         held.pushIfDue();
         return output;
+    }
+
+    private void reportScratch() {
+        ScratchUse use = context.effects.scratchOf(context.name);
+        if (!use.equals(reportedScratch)) {
+            reportedScratch = use;
+            context.session.report(new Report.ScratchUsed(context.name, use));
+        }
     }
 
     void failed(Job job, ReckonException.Kind kind, String cause) {
@@ -341,6 +369,7 @@ final class WorkerRun {
 
     void sessionOpened() {
         hasReportedDiskFull = false;
+        reportedScratch = ScratchUse.NONE;
         eachNeed(Need::askAgain);
     }
 

@@ -77,6 +77,12 @@ public sealed interface PeerMessage extends Message {
     record Fetch(String run, String from, long consumer, int edge, int partition, Order.Source wanted, boolean byRelay)
             implements PeerMessage {}
 
+    /** The sender has blocks of this edge that it pushes only on a {@link Call}. */
+    record Withheld(String run, String from, int edge) implements PeerMessage {}
+
+    /** The partition's reader is about to run at the sender. It has no answer but the blocks. */
+    record Call(String run, String from, int edge, int partition) implements PeerMessage {}
+
     /** Asks a relay to pass on a message without payloads. */
     record Onward(String run, String from, String to, PeerMessage message) implements PeerMessage {}
 

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.FileRead;
 import reckon.plan.ReckonException;
+import reckon.plan.ScratchUse;
 
 /** From a worker to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -95,6 +96,9 @@ public sealed interface Report {
 
     /** See {@link reckon.plan.TaskPorts#multiplied}. */
     record Multiplied(String run, long attempt) implements InRun {}
+
+    /** By this worker so far. It comes before the report of a finished attempt, if it has changed. */
+    record ScratchUsed(String run, ScratchUse use) implements InRun {}
 
     record Failed(String run, long attempt, ReckonException.Kind kind, String cause) implements InRun {}
 

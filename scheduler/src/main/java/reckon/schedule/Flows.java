@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import reckon.plan.Lists;
+import reckon.plan.ScratchUse;
 import reckon.plan.revise.Made;
 import reckon.protocol.Result;
 
@@ -15,6 +16,9 @@ final class Flows {
     private final long[] rows;
     private final long[] heaviestRows;
     private final Map<Partition, Long> peaks = new HashMap<>();
+
+    /** What a worker has written stays counted when it is lost. */
+    private final Map<Member, ScratchUse> scratch = new HashMap<>();
 
     Flows(int edges) {
         rows = new long[edges];
@@ -27,6 +31,10 @@ final class Flows {
             long sum = peaks.merge(new Partition(peak.edge(), peak.partition()), peak.rows(), Long::sum);
             heaviestRows[peak.edge()] = Math.max(heaviestRows[peak.edge()], sum);
         }
+    }
+
+    void noteScratch(Member member, ScratchUse use) {
+        scratch.put(member, use);
     }
 
     /** For a choice that is drawn again. */
@@ -54,6 +62,7 @@ final class Flows {
                         .toList(),
                 run.shortOfMemory == null ? null : run.shortOfMemory.id,
                 Lists.map(
-                        Lists.filter(run.stages, stage -> stage.multiplies && !stage.isComplete()), stage -> stage.id));
+                        Lists.filter(run.stages, stage -> stage.multiplies && !stage.isComplete()), stage -> stage.id),
+                scratch.values().stream().reduce(ScratchUse.NONE, ScratchUse::plus));
     }
 }

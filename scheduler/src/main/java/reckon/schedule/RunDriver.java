@@ -244,6 +244,7 @@ final class RunDriver {
             case Report.Copies copies -> lateCopies.offered(member, copies.offers());
             case Report.Vouched vouched -> lateCopies.vouched(vouched);
             case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
+            case Report.ScratchUsed used -> run.flows.noteScratch(member, used.use());
             case Report.Multiplied many -> ifLive(many.attempt(), attempt -> attempt.task.stage.multiplies = true);
             case Report.Hangs hangs ->
                 ifLive(hangs.attempt(), attempt -> attempt.hangsUntilMillis = run.now + 2L * Report.Hangs.EVERY_MILLIS);

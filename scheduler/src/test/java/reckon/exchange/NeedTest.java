@@ -48,7 +48,11 @@ class NeedTest implements WorkerEffects {
         var routes = new Routes(run, inbox, outbox);
         var outputs = new Outputs(run, inbox, routes);
         var need = new Need(
-                1, new Order.Input(0, 0, null), inbox.slot(0, 0), run, new Need.Sources(inbox, outputs, routes));
+                1,
+                new Order.Input(0, 0, null),
+                inbox.slot(0, 0),
+                run,
+                new Need.Sources(inbox, outputs, routes, new Withholding(run, routes, _ -> {})));
         for (int holder = 1; holder < WORKERS; holder++) {
             need.pull(new Order.Source("w" + holder, new int[] {holder}, new long[] {holder}));
         }

@@ -12,6 +12,7 @@ final class SimulatedPage implements Page {
     static final class Store {
         private final long budgetBytes;
         long pages;
+        long writtenBytes;
         /** Pages that were stored before this many are damaged. */
         private long rottenBefore;
         /** The same, once a read has shown it. */
@@ -34,7 +35,9 @@ final class SimulatedPage implements Page {
             heldBytes -= evicted;
             page.spilled = heldBytes + content.bytes() > budgetBytes;
             heldBytes += page.spilled ? 0 : content.bytes();
-            owedBytes += evicted + (page.spilled ? content.bytes() : 0);
+            long written = evicted + (page.spilled ? content.bytes() : 0);
+            owedBytes += written;
+            writtenBytes += written;
             return page;
         }
 

@@ -14,6 +14,7 @@ import reckon.exchange.WorkerEffects;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
+import reckon.plan.ScratchUse;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
@@ -89,6 +90,17 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     @Override
     public boolean isDiskStuck() {
         return diskStuck;
+    }
+
+    @Override
+    public long blockMemoryBytes() {
+        return simulation.withholdsBeyondBytes;
+    }
+
+    /** Of all its runs together, and as if nothing were ever deleted. */
+    @Override
+    public ScratchUse scratchOf(String run) {
+        return new ScratchUse(store.writtenBytes, store.writtenBytes);
     }
 
     @Override

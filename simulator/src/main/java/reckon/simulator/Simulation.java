@@ -57,6 +57,9 @@ final class Simulation {
     Consumer<String> log = _ -> {};
     double rejectedShare;
     boolean storesWork;
+
+    /** What workers take their memory for blocks to be, as they decide whether to push an edge. */
+    long withholdsBeyondBytes;
     /** What the calendar has gained on the steady clock. */
     long clockAheadMillis;
     /** Of every run, or 0. */
@@ -90,6 +93,7 @@ final class Simulation {
     Simulation(ClusterModel model, long seed, int zones) {
         this.zones = zones;
         this.model = model;
+        this.withholdsBeyondBytes = model.keptBlockBytes();
         this.network = new Network(events, model.overheads());
         this.warehouse = new Machine.Line(model.overheads().storeRowsPerSecond());
         this.random = new SplittableRandom(seed);

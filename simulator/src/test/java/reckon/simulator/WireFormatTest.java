@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Edge;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.Packing;
@@ -46,6 +47,9 @@ class WireFormatTest {
         storing.simulation.storesWork = true;
         storing.simulation.network.tap = checking(unseen);
         storing.run();
+        Scenario large = LargeEdgesTest.large(Edge.Mode.KEEP);
+        large.simulation.network.tap = checking(unseen);
+        large.run();
         for (long seed = 0; seed < 400 && !unseen.isEmpty(); seed++) {
             var night = new RandomNight(seed, seed % 2 == 0 ? Topology.FLAT : Topology.GRID);
             night.simulation.network.tap = checking(unseen);

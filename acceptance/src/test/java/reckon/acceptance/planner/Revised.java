@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
+import reckon.plan.ScratchUse;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.plan.revise.Inheritance;
@@ -37,7 +38,8 @@ public final class Revised {
                                 0,
                                 true)),
                 shortOfMemory,
-                List.of());
+                List.of(),
+                ScratchUse.NONE);
     }
 
     /** Throws unless every inherited edge has, task by task, the rows that the next plan makes by itself. Returns how many there are. */

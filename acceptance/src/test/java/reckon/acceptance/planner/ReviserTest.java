@@ -243,7 +243,8 @@ class ReviserTest {
                 made.spilledBytes(),
                 Lists.map(made.edges(), change),
                 null,
-                List.of());
+                List.of(),
+                made.scratch());
     }
 
     private static List<String> kept(StagePlan plan, String otherSql) {

@@ -32,6 +32,7 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Replica;
 import reckon.plan.Lists;
 import reckon.plan.RunSettings;
+import reckon.plan.ScratchUse;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.revise.Made;
@@ -113,7 +114,8 @@ public final class Rehearsal {
                 Lists.map(plan.stages(), _ -> 0L),
                 Lists.map(plan.edges(), _ -> new Made.Flow(0, 0, 0, true)),
                 plan.stages().getLast().id(),
-                List.of());
+                List.of(),
+                ScratchUse.NONE);
         var _ = new Reviser(plan, first.revisable())
                 .revise(made, CLUSTER, new Surprises(plan, CLUSTER).in(made, CLUSTER.slots()));
     }

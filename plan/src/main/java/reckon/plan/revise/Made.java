@@ -2,6 +2,7 @@ package reckon.plan.revise;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.ScratchUse;
 
 /**
  * What the finished tasks of one execution have made so far.
@@ -18,7 +19,8 @@ public record Made(
         List<Long> spilledBytes,
         List<Flow> edges,
         @Nullable Integer shortOfMemory,
-        List<Integer> multiplying) {
+        List<Integer> multiplying,
+        ScratchUse scratch) {
     public static final int FIRST_TASKS = 8;
     public static final int FEW_TASKS = 3;
     public static final int MULTIPLIED_ROWS = 4_000_000;

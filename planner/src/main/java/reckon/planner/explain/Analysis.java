@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
+import reckon.plan.ScratchUse;
 import reckon.plan.revise.Made;
 import reckon.plan.revise.Revision;
 
@@ -14,7 +15,11 @@ import reckon.plan.revise.Revision;
  * @param decisions the revisions in their order, and then the surprises that left the plan as it was
  */
 public record Analysis(
-        List<Decision> decisions, List<OperatorLine> operators, List<StageLine> stages, List<EdgeLine> edges) {
+        List<Decision> decisions,
+        List<OperatorLine> operators,
+        List<StageLine> stages,
+        List<EdgeLine> edges,
+        ScratchUse scratch) {
     /** @param outcome for people, as is the cause */
     public record Decision(boolean revised, String cause, String outcome) {}
 
@@ -70,7 +75,8 @@ public record Analysis(
                                 passedOver, cause -> new Decision(false, cause, "No other plan was clearly quicker."))),
                 Lists.map(plan.operators(), operator -> line(operator, plan, made)),
                 Lists.map(plan.stages(), stage -> line(stage, times.get(stage.id()), made)),
-                Lists.map(plan.edges(), edge -> line(edge, made.edges().get(edge.id()))));
+                Lists.map(plan.edges(), edge -> line(edge, made.edges().get(edge.id()))),
+                made.scratch());
     }
 
     public String text() {

@@ -28,6 +28,11 @@ final class AnalysisText {
                 "Edges",
                 List.of("stages", "routing", "estimate", "rows", "sent", "partitions", "largest", "mode"),
                 Lists.map(analysis.edges(), AnalysisText::row));
+        tables.section(
+                "Scratch (blocks, and rows that tasks spilled, on all workers' disks)",
+                List.of(
+                        List.of("written", bytes(analysis.scratch().writtenBytes())),
+                        List.of("at the peak", bytes(analysis.scratch().peakBytes()))));
         return tables.text();
     }
 

@@ -146,7 +146,8 @@ public final class EdgePrices {
         // A streamed edge never recovers sooner than a kept one.
         double redoStreamed =
                 Math.max(rerun.shareSeconds(), staysHome(edge) ? 0 : hitsReader * fullSeconds(rerun.all()));
-        double stream = failures * (redoStreamed + resend);
+        // An edge that outgrows memory is written once, whatever its mode.
+        double stream = failures * (redoStreamed + resend) + (fits(edge) ? 0 : keepingSeconds(edge));
         double inAnyCase = failures * (resend + failure.takesBothCopies() * rerun.shareSeconds());
         // A task runs again for any edge that it has lost, so a copy saves nothing unless its other edges are copied
         // too.
@@ -200,8 +201,11 @@ public final class EdgePrices {
     }
 
     private double keepingSeconds(Edge edge) {
-        boolean fits = slotBytes(edge) <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
-        return slotBytes(edge) / (fits ? memorySpeed : diskSpeed);
+        return slotBytes(edge) / (fits(edge) ? memorySpeed : diskSpeed);
+    }
+
+    private boolean fits(Edge edge) {
+        return slotBytes(edge) <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
     }
 
     /** Takes on the risk of running these stages again in full, if the bound leaves room for it. */
