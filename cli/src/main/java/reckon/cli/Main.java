@@ -42,6 +42,7 @@ public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             RunCommand.class,
+            PrepareCommand.class,
             ExplainCommand.class,
             SimulateCommand.class,
             StatusCommand.class,

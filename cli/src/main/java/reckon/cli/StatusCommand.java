@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "status", description = "Shows the nodes, the runs and the series.")
 final class StatusCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final int MOST_TROUBLES = 3;
 
     @Mixin
     ClusterOptions cluster;
@@ -111,6 +112,17 @@ final class StatusCommand implements Callable<Integer> {
                         refusal.path("key").asString(),
                         refusal.path("submitted").asString(),
                         refusal.path("error").asString())));
+        if (!view.prepared().isEmpty()) {
+            lines.add("Prepared");
+        }
+        for (JsonNode night : view.prepared()) {
+            lines.add("  %s on %s, as of %s: %s".formatted(
+                    night.path("file").asString(),
+                    night.path("input").asString(),
+                    night.path("listed").asString(),
+                    PrepareCommand.summaryOf(night)));
+            PrepareCommand.troublesOf(night).stream().limit(MOST_TROUBLES).forEach(line -> lines.add("    " + line));
+        }
         lines.add("Series");
         view.series()
                 .forEachEntry((name, last) -> lines.add(String.format(Locale.ROOT, "  %-24s %d", name, last.asLong())));

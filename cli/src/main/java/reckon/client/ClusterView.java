@@ -25,6 +25,7 @@ public record ClusterView(
         List<Node> nodes,
         JsonNode runs,
         JsonNode refusals,
+        JsonNode prepared,
         JsonNode series,
         JsonNode namespaces,
         @Nullable JsonNode warehouse) {
@@ -94,6 +95,7 @@ public record ClusterView(
                 nodes,
                 status.has("runs") ? status.get("runs") : NODES.arrayNode(),
                 status.has("refusals") ? status.get("refusals") : NODES.arrayNode(),
+                status.has("prepared") ? status.get("prepared") : NODES.arrayNode(),
                 status.has("series") ? status.get("series") : NODES.objectNode(),
                 status.has("namespaces") ? status.get("namespaces") : NODES.arrayNode(),
                 status.get("warehouse"));
@@ -104,7 +106,7 @@ public record ClusterView(
     }
 
     public ClusterView withNodes(List<Node> newNodes) {
-        return new ClusterView(majority, error, newNodes, runs, refusals, series, namespaces, warehouse);
+        return new ClusterView(majority, error, newNodes, runs, refusals, prepared, series, namespaces, warehouse);
     }
 
     /** A sentence on why some run, or every one, cannot be published. */

@@ -28,7 +28,7 @@ class QuickJsonTest {
     void writesAStatusAsTheMapperDoes() {
         JsonNode none = QuickJson.read("[]".getBytes(UTF_8));
         var node = new ClusterView.Node("w", "worker", null, 7L, "d", false, true, "a disk", false, null);
-        var view = new ClusterView(true, null, List.of(node), none, none, none, none, null);
+        var view = new ClusterView(true, null, List.of(node), none, none, none, none, none, null);
         assertThat(QuickJson.write(view)).isEqualTo(ApiJson.MAPPER.writeValueAsString(view));
     }
 

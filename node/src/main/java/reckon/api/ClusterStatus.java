@@ -10,6 +10,7 @@ import reckon.net.Release;
 /**
  * The cluster as its leader sees it, confirmed by a majority.
  *
+ * @param prepared the latest pass over each night that this leader has prepared
  * @param error why runs and series are unknown; they are then empty
  */
 public record ClusterStatus(
@@ -17,6 +18,7 @@ public record ClusterStatus(
         List<Worker> workers,
         List<RunStatus> runs,
         List<Refusal> refusals,
+        List<Readiness> prepared,
         SortedMap<String, Long> series,
         List<NamespaceStatus> namespaces,
         Warehouse warehouse,

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.coordinator.prepare.Preparations;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.admission.RunPlanner;
 import reckon.coordinator.catalog.CatalogHost;
@@ -17,7 +18,8 @@ record Leadership(
         RunChecks checks,
         ClaimBuilder claims,
         RunViews views,
-        CatalogHost catalog) {
+        CatalogHost catalog,
+ Preparations preparations) {
     void end() {
         scheduler.close();
         publisher.close();

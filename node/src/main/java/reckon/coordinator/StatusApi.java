@@ -106,6 +106,7 @@ record StatusApi(
                                         .toString(),
                                 refusal.error()))
                         .toList(),
+                leader.preparations().latest(),
                 leader.publisher().asFarAsRecorded(recorded.shown(read.series(), read.runs())),
                 leader.catalog().lastKnown(),
                 warehouse(leader.publisher()),

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.coordinator.prepare.Preparations;
 import java.nio.file.Path;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.admission.CommittedPlans;
@@ -99,6 +100,7 @@ record Wiring(
                         scheduler,
                         planner,
                         new Rationed<>(System::nanoTime, RunViews::isLarge)),
-                CatalogHost.start(majority, warehouse, warehouseAddress, publisher, term));
+                CatalogHost.start(majority, warehouse, warehouseAddress, publisher, term),
+ new Preparations(requests, planning.sites(), warehouseAddress));
     }
 }

@@ -1,5 +1,7 @@
 package reckon.site;
 
+import reckon.task.Preparation;
+import reckon.plan.Source;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +96,16 @@ public final class RemoteSites {
                         TIMEOUT.multipliedBy(2).plusSeconds(bytes / LEAST_BYTES_A_SECOND),
                         id -> new SiteMessage.AskSums(id, warehouse, files))
                 .thenApply(answer -> answer.map(summed -> ((SiteMessage.Summed) summed).files()));
+    }
+
+    /** Has a worker store the rows of a source's files. The answer is empty if it stays silent. */
+    public CompletableFuture<Optional<List<Preparation.Outcome>>> prepare(
+            String address, String root, String timeZone, Source source) {
+        return call(
+                        address,
+                        TIMEOUT.multipliedBy(2),
+                        id -> new SiteMessage.AskPreparation(id, warehouse, root, timeZone, source))
+                .thenApply(answer -> answer.map(prepared -> ((SiteMessage.Prepared) prepared).outcomes()));
     }
 
     public void onMessage(SiteMessage answer) {

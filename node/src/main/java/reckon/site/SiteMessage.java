@@ -1,5 +1,7 @@
 package reckon.site;
 
+import reckon.task.Preparation;
+import reckon.plan.Source;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import reckon.input.format.Sample;
@@ -25,6 +27,13 @@ public sealed interface SiteMessage {
 
     /** Asks for the checksums that published files have now. */
     record AskSums(long id, String warehouse, List<PublishedFile> files) implements SiteMessage {}
+
+    /** @param source with just the files whose rows are to be stored, in one bundle */
+    record AskPreparation(long id, String warehouse, String root, String timeZone, Source source)
+            implements SiteMessage {}
+
+    /** @param outcomes of the files that were finished before a run needed the worker */
+    record Prepared(long id, List<Preparation.Outcome> outcomes) implements SiteMessage {}
 
     record Summed(long id, List<OutputFile> files) implements SiteMessage {}
 

@@ -76,7 +76,8 @@ public final class SiteService {
         }
     }
 
-    private static Runnable nowAndThen(Runnable action) {
+    /** For signs of progress. */
+    public static Runnable nowAndThen(Runnable action) {
         AtomicLong lastNanos = new AtomicLong(System.nanoTime());
         return () -> {
             long last = lastNanos.get();
@@ -104,7 +105,8 @@ public final class SiteService {
         threads.execute(() -> reply(transport, to, id, work));
     }
 
-    private static void reply(Transport transport, String to, long id, Supplier<SiteMessage> work) {
+    /** Sends the work's answer, or its failure. */
+    public static void reply(Transport transport, String to, long id, Supplier<SiteMessage> work) {
         try {
             transport.send(to, work.get());
         } catch (ReckonException e) {

@@ -1,5 +1,6 @@
 package reckon.web;
 
+import reckon.api.Readiness;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -90,6 +91,7 @@ public final class Metrics {
                         .entrySet(),
                 Map.Entry::getKey,
                 refusal -> Instant.parse(refusal.getValue()).getEpochSecond());
+        addPrepared(status.prepared());
         List<RunStatus> latest = Stream.concat(
                         status.runs().reversed().stream()
                                 .filter(run -> !run.trial())
@@ -130,6 +132,28 @@ public final class Metrics {
                 latest,
                 run -> run.figures().shuffledBytes());
         runs("late", "1 if it is expected to miss its deadline", latest, run -> run.isLate() ? 1 : 0);
+    }
+
+    private void nights(String name, String help, List<Readiness> nights, ToDoubleFunction<Readiness> value) {
+        GaugeSnapshot.Builder gauge = named("prepare_" + name, help);
+        nights.forEach(night -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(Labels.of("pipeline", night.file(), "input", night.input()))
+                .value(value.applyAsDouble(night))
+                .build()));
+        all.metricSnapshot(gauge.build());
+    }
+
+    private void addPrepared(List<Readiness> nights) {
+        nights("files", "Files that have arrived, of the sources that can be prepared", nights, Readiness::files);
+        nights("ready_files", "Of those, the prepared ones", nights, Readiness::preparedFiles);
+        nights("left_bytes", "The size of the others", nights, night -> night.bytes() - night.preparedBytes());
+        nights("problems", "Findings that may fail the run", nights, night -> night.problems().size());
+        nights("unreadable_files", "Files that cannot be opened yet", nights, Readiness::unreadableFiles);
+        nights(
+                "listed_timestamp_seconds",
+                "When the input was last listed",
+                nights,
+                night -> Instant.parse(night.listed()).getEpochSecond());
     }
 
     private void runs(String name, String help, List<RunStatus> runs, ToDoubleFunction<RunStatus> value) {

@@ -1,5 +1,7 @@
 package reckon.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +28,8 @@ final class KernelRunner implements TaskRunner {
     private final Map<String, InputRoots> rootsByWarehouse = new ConcurrentHashMap<>();
     private final PlayedRuns played;
     private final IdleWarmUp warmUp;
+    private final AtomicInteger running = new AtomicInteger();
+    private volatile long endedNanos = System.nanoTime();
     /** Such a worker joins only after the first seconds of its warm-up, which would take the cores from a run. */
     private final boolean isLarge;
 
@@ -51,7 +55,18 @@ final class KernelRunner implements TaskRunner {
         } catch (ReckonException closedHere) {
             throw new ReckonException(ReckonException.Kind.UNREADABLE, closedHere.getMessage(), closedHere);
         }
-        return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
+        running.incrementAndGet();
+        try {
+            return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
+        } finally {
+            endedNanos = System.nanoTime();
+            running.decrementAndGet();
+        }
+    }
+
+    @Override
+    public boolean hasBeenIdleFor(Duration time) {
+        return running.get() == 0 && System.nanoTime() - endedNanos >= time.toNanos();
     }
 
     @Override

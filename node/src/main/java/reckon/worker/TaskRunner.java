@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -26,6 +27,11 @@ interface TaskRunner extends AutoCloseable {
 
     /** Whether it has warmed up enough for its worker to join. */
     default boolean isReady(boolean isRunWaiting) {
+        return true;
+    }
+
+    /** Whether no task has been running for so long. */
+    default boolean hasBeenIdleFor(Duration time) {
         return true;
     }
 

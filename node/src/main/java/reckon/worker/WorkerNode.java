@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.site.SiteMessage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -59,7 +60,17 @@ public final class WorkerNode implements AutoCloseable {
         void handle(Transport transport, String from, Object message);
     }
 
-    record Messaging(Credentials credentials, List<Class<?>> otherFamilies, Handler handler) {}
+    record Messaging(Credentials credentials, List<Class<?>> otherFamilies, Handler handler) {
+        Messaging with(Preparer preparer) {
+            return new Messaging(credentials, otherFamilies, (transport, from, message) -> {
+                if (message instanceof SiteMessage.AskPreparation ask) {
+                    preparer.handle(transport, from, ask);
+                } else {
+                    handler.handle(transport, from, message);
+                }
+            });
+        }
+    }
 
     private final FileChannel lockFile;
     private final Path scratch;
@@ -91,7 +102,11 @@ public final class WorkerNode implements AutoCloseable {
         requireHardLinks(tasks);
         runner = runners.apply(tasks);
         Path blocks = Files.createDirectories(scratch.resolve("blocks"));
-        host = new WorkerHost(settings, messaging, new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
+        Preparer preparer = new Preparer(
+                runner,
+                settings,
+                Files.createDirectories(scratch.resolve("prepared")));
+        host = new WorkerHost(settings, messaging.with(preparer), new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
     }
 
     /** Only by a second link can a block that DuckDB has spilled be checked once it was read. */
@@ -109,7 +124,7 @@ public final class WorkerNode implements AutoCloseable {
         Files.delete(file);
     }
 
-    private static MemorySplit memoryOf(Settings settings) {
+    static MemorySplit memoryOf(Settings settings) {
         return MemorySplit.of(settings.memoryBytes(), settings.slots());
     }
 

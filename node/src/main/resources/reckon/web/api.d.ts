@@ -91,11 +91,26 @@ export interface Worker {
   attempts: number;
 }
 
+export interface Readiness {
+  file: string;
+  input: string;
+  listed: string;
+  files: number;
+  prepared_files: number;
+  bytes: number;
+  prepared_bytes: number;
+  stored_bytes: number;
+  problems: { path: string; error: string }[];
+  unreadable: { path: string; error: string }[];
+  waiting_for?: string;
+}
+
 export interface Status {
   coordinators: { id: string; address: string; leader: boolean }[];
   workers: Worker[];
   runs: Run[];
   refusals: { key: string; submitted: string; error: string }[];
+  prepared: Readiness[];
   series: Record<string, number>;
   warehouse?: { problem?: string; in_step: boolean };
 }

@@ -50,6 +50,24 @@ function refusals(status, shown) {
   );
 }
 
+/** @type {(status: Status, shown: (text: string) => boolean) => HTMLElement | string} */
+function prepared(status, shown) {
+  const nights = status.prepared.filter(({ file, input }) => shown(`${file} ${input} prepared`)).reverse();
+  if (nights.length === 0) return "";
+  return section(
+    "Prepared",
+    table(nights, {
+      Pipeline: ({ file }) => file,
+      Input: ({ input }) => input,
+      Ready: (night) => html("progress", { value: night.prepared_bytes / Math.max(1, night.bytes) }),
+      Files: (night) => `${count(night.prepared_files)} of ${count(night.files)}`,
+      Stored: (night) => bytes(night.stored_bytes),
+      Listed: ({ listed }) => time(listed),
+      Trouble: (night) => night.problems[0]?.error ?? night.waiting_for ?? night.unreadable[0]?.error ?? "",
+    }),
+  );
+}
+
 /** @type {Record<string, (status: Status, shown: (text: string) => boolean) => HTMLElement>} */
 export const lists = {
   runs: (status, shown) =>
@@ -69,6 +87,7 @@ export const lists = {
           "Waiting for, or cause": (run) => cause(run) ?? run.waiting_for ?? afterlife(run),
         }),
       ),
+      prepared(status, shown),
       refusals(status, shown),
     ),
   workers: (status, shown) =>

@@ -24,7 +24,7 @@ class DeposedLeadersTokensTest {
             tokens = new TokenApi(
                     keeper.majority,
                     "unused",
-                    () -> new Leadership(keeper.publisher, null, null, null, null, null, null, null));
+                    () -> new Leadership(keeper.publisher, null, null, null, null, null, null, null, null));
             assertThat(tokens.holderOf(known)).isPresent();
             assertThat(tokens.holderOf(newer)).isEmpty();
         }

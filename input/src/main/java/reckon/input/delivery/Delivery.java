@@ -96,6 +96,37 @@ public final class Delivery {
         refuse(comparison.compare(pinned, found));
     }
 
+    /**
+     * What is wrong already, while files are still missing. A file that is shorter than listed may be on its way.
+     *
+     * @param beside as for {@link #requireAsListed}
+     */
+    public List<String> faultsSoFar(List<Source> sources, Map<String, String> beside) {
+        beside.forEach((path, sum) -> checksums.putIfAbsent(path, sum));
+        SortedMap<String, PinnedFile> pinned = new TreeMap<>(InputRecord.pinnedFiles(sources));
+        pinned.values().removeIf(file -> file.bytes() < Objects.requireNonNullElse(listedBytes(file.path()), 0L));
+        pinned.forEach((path, file) -> found.put(path, file.bytes()));
+        expected.keySet().retainAll(pinned.keySet());
+        checksums.keySet().retainAll(pinned.keySet());
+        return Lists.join(shortcomings(), checksums.isEmpty() ? List.of() : comparison.compare(pinned, found));
+    }
+
+    /** Whether the files are complete, as far as a run would see. It may wait as {@link #awaitWriters} does. */
+    public boolean isAtRest(Source source) {
+        try {
+            awaitWriters(List.of(source), _ -> {});
+        } catch (ReckonException e) {
+            if (e.kind() != DATA) {
+                throw e;
+            }
+            return false;
+        }
+        Map<String, Long> sizes = files.sizesOf(Lists.map(source.files(), PinnedFile::path));
+        return source.files().stream()
+                .allMatch(file -> file.bytes() == sizes.getOrDefault(file.path(), -1L)
+                        && file.bytes() >= Objects.requireNonNullElse(listedBytes(file.path()), 0L));
+    }
+
     /** Refuses a listed file that holds data by its name, and that no source has. Any other is a marker. */
     public void requireAllRead(List<Source> sources) {
         if (expected.isEmpty()) {

@@ -1,5 +1,6 @@
 package reckon.input.pin;
 
+import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -165,6 +166,19 @@ public final class Pins {
             vouchers.putAll(more);
             return new Pinning.Copies(old.older(), old.stamps(), old.anyWillDo(), old.vouched(), vouchers);
         });
+    }
+
+    /** A source of just these files, each pinned as it is here. They must be delivered ones that every worker can read. */
+    public static Source only(Source source, List<Integer> files) {
+        Pinning.Delivered pinning = (Pinning.Delivered) source.pinning();
+        Pinning.Index all = pinning.index();
+        int width = LAYOUT_DIGITS + TIME_DIGITS;
+        String lines = files.stream()
+                .map(file -> all.files().substring(file * width, (file + 1) * width))
+                .collect(Collectors.joining());
+        return source.withFiles(Lists.map(files, source.files()::get))
+                .with(pinning.with(new Pinning.Index(
+                        all.layouts(), lines, all.filename(), all.hive(), all.unionByName(), all.copies())));
     }
 
     private static Source with(Source source, UnaryOperator<Pinning.Copies> change) {

@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import reckon.input.store.Unreadable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -100,12 +101,7 @@ public final class ClusterPlanning {
                     ReckonException.Kind.USAGE,
                     "input on the workers' disks needs --expect or --expect-files, so that a dead machine's files are never left out");
         }
-        if (!request.input().startsWith("/") && !S3Address.matches(request.input())) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
-        }
-        InputPlace.check(request.input());
-        request.mounts().values().forEach(InputPlace::check);
+        checkPlaces(request);
         List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
         SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
         PlanOptions.Cluster cluster = ClusterShape.of(workers);
@@ -127,6 +123,39 @@ public final class ClusterPlanning {
         } finally {
             turn.release();
         }
+    }
+
+    /** @param unreadable gets the files that are left out, since they cannot be opened */
+    Arrived arrived(
+            PipelineRequest request,
+            Instant now,
+            PublishedView published,
+            SchedulerHost scheduler,
+            SortedMap<String, Unreadable> unreadable) {
+        if (request.inputOnWorkers()) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "only input in a shared folder or on S3 can be prepared");
+        }
+        checkPlaces(request);
+        SortedMap<String, RemoteSite> machines = machinesOf(awaitWorkers(scheduler), scheduler);
+        Semaphore turn = takeTurn(Priority.LOW);
+        try {
+            InputSite spread = new SpreadSite(shared, machines);
+            Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
+            InputFiles input = new InputFiles(request.root(), spread, new TreeMap<>());
+            return PlanningThread.callWithinBudget(() -> Planning.arrived(request, now, catalog, input, published));
+        } finally {
+            turn.release();
+        }
+    }
+
+    private static void checkPlaces(PipelineRequest request) {
+        if (!request.input().startsWith("/") && !S3Address.matches(request.input())) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
+        }
+        InputPlace.check(request.input());
+        request.mounts().values().forEach(InputPlace::check);
     }
 
     /** The input of a request that {@link #with} has failed to bind, as it is now. */
@@ -204,6 +233,10 @@ public final class ClusterPlanning {
         PlanOptions options = planning.options();
         Conditions conditions = options.conditions().with(majority.read(LedgerView::measurements), now.toEpochMilli());
         return new Planning(planning.pipeline(), planning.statistics(), options.withConditions(conditions));
+    }
+
+    public RemoteSites sites() {
+        return sites;
     }
 
     public WorkerReads workerReads(SchedulerHost scheduler) {

@@ -1,5 +1,7 @@
 package reckon.coordinator.planning;
 
+import reckon.planner.driver.Rewriter;
+import java.util.function.UnaryOperator;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -82,18 +84,9 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 EarlySamples<SampleTable> samples = new EarlySamples<>(request.sql(), tables::of)) {
             PlanOptions options = RequestedOptions.of(request, cluster);
             Delivery delivery = new Delivery(input, request.expect());
-            StandingClaims claims = new StandingClaims(published);
-            catalog.show(claims);
-            if (published.concernsAnEarlierRun()) {
-                catalog.input().trustGuesses();
-            }
-            BindSettings settings = new BindSettings(
-                    request.variables(),
-                    now,
-                    request.timeZone(),
-                    new Histories(claims::history, request.waivers(), published.buildsClaims(), published.isRepeat()));
+            BindSettings settings = open(request, now, catalog, published);
             Pipeline pipeline =
-                    laps.time("binding", () -> bind(request, settings, catalog, published, samples, delivery, laps));
+                    laps.time("binding", () -> bind(request, settings, catalog, published, samples::begin, delivery, laps));
             laps.note(catalog.input().account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
@@ -122,6 +115,36 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         }
     }
 
+    /** Binds and pins as a run would, but asks for no file that has yet to come. The catalog is closed after it. */
+    static Arrived arrived(
+            PipelineRequest request, Instant now, Catalog catalog, InputFiles input, PublishedView published) {
+        try (catalog) {
+            BindSettings settings = open(request, now, catalog, published);
+            Pipeline pipeline = bind(
+                    request, settings, catalog, published, source -> source, new Delivery(input, List.of()), new Laps());
+            requireMountsRead(request, pipeline.sources());
+            List<Source> read = ReadFields.of(pipeline);
+            catalog.check(read);
+            catalog.requireDeclared(pipeline, read, request.sql());
+            return new Arrived(
+                    Rewriter.withStableScans(pipeline).sources(), catalog.checksumsBeside(pipeline.sources()), input);
+        }
+    }
+
+    /** Shows the catalog the earlier runs. */
+    private static BindSettings open(PipelineRequest request, Instant now, Catalog catalog, PublishedView published) {
+        StandingClaims claims = new StandingClaims(published);
+        catalog.show(claims);
+        if (published.concernsAnEarlierRun()) {
+            catalog.input().trustGuesses();
+        }
+        return new BindSettings(
+                request.variables(),
+                now,
+                request.timeZone(),
+                new Histories(claims::history, request.waivers(), published.buildsClaims(), published.isRepeat()));
+    }
+
     /** Refuses a file that came twice, unless the pipeline takes none of its rows. */
     public static void refuseCopies(
             Pipeline pipeline, List<Source> read, Catalog catalog, Delivery delivery, InputFiles input) {
@@ -141,7 +164,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             BindSettings settings,
             Catalog catalog,
             PublishedView published,
-            EarlySamples<?> samples,
+            UnaryOperator<Source> onPinned,
             Delivery delivery,
             Laps laps) {
         try {
@@ -149,11 +172,11 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     request.sql(), Objects.requireNonNullElse(request.maxRejects(), RejectTable.DEFAULT_MAX_ROWS));
             boolean countsFiles =
                     request.expectFiles() != null || !request.expect().isEmpty();
-            Pipeline bound = new FolderPruning(catalog, sql, request.timeZone(), countsFiles)
+            Pipeline pruned = new FolderPruning(catalog, sql, request.timeZone(), countsFiles)
                     .bind(
                             new EarlyBinding(
                                     catalog,
-                                    samples::begin,
+onPinned,
                                     (foresee, sources) -> Binders.SHARED.bind(
                                             request.file(),
                                             sql,
@@ -167,7 +190,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                                     "pinning",
                                     () -> isPinnedLater(spec)
                                             ? published.outline(spec, catalog::outline)
-                                            : samples.begin(catalog.pin(spec))));
+                                            : onPinned.apply(catalog.pin(spec))));
+            Pipeline bound = TimelessScans.of(pruned, request.file(), sql, settings);
             return bound.sources().stream()
                             .anyMatch(source ->
                                     isPinnedLater(source.spec()) && !(source.spec() instanceof SourceSpec.Claimed))

@@ -1,5 +1,7 @@
 package reckon.coordinator.planning;
 
+import reckon.input.store.Unreadable;
+import java.util.SortedMap;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +25,11 @@ public record RequestPlanner(
     public ObjectNode explain(PipelineRequest request) {
         LastSeen.require(request, majority);
         return with(request, Instant.now(), viewOf(request), _ -> {}, new Laps(), Planning::explain);
+    }
+
+    /** @param unreadable gets the files that are left out, since they cannot be opened */
+    public Arrived arrived(PipelineRequest request, Instant now, SortedMap<String, Unreadable> unreadable) {
+        return cluster.arrived(request, now, viewOf(request), scheduler, unreadable);
     }
 
     public <T> T planWithoutClaims(

@@ -47,6 +47,7 @@ public record Explanation(
         List<OperatorLine> operators,
         List<Rewritten.Note> rewrites,
         List<IndexLine> indexes,
+        List<PreparedLine> prepared,
         @Nullable Explanation naive) {
     /**
      * @param strongestClass that of the operator which needs the most from other workers
@@ -136,6 +137,7 @@ public record Explanation(
                 planned.operators().stream().map(Explanation::line).toList(),
                 planned.notes(),
                 Lists.map(planned.indexes(), Explanation::line),
+                Lists.map(plan.sources(), PreparedLine::of),
                 naive);
     }
 

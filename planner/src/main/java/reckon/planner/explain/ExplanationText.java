@@ -28,6 +28,7 @@ final class ExplanationText {
     String write() {
         totals();
         indexes();
+        prepared();
         rewrites("Rewrites", true);
         rewrites("Left as written", false);
         operators();
@@ -63,6 +64,12 @@ final class ExplanationText {
                                                 + index.constantKeys().stream()
                                                         .map(key -> "(" + String.join(", ", key) + ")")
                                                         .collect(Collectors.joining(", ")))));
+    }
+
+    private void prepared() {
+        tables.section(
+                "Work ahead (what `reckon prepare` stores of each file)",
+                Lists.map(chosen.prepared(), line -> List.of(line.source(), line.text())));
     }
 
     private void rewrites(String title, boolean applied) {

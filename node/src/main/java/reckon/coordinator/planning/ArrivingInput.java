@@ -1,0 +1,54 @@
+package reckon.coordinator.planning;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import reckon.input.format.Survey;
+import reckon.input.site.InputSite;
+import reckon.input.site.Inspection;
+import reckon.input.store.Store;
+import reckon.input.store.Unreadable;
+import reckon.plan.Lists;
+import reckon.plan.SourceSpec;
+import reckon.input.format.Sample;import reckon.input.format.SampleRequest;
+
+/**
+ * An input that is still being delivered. A file that cannot be opened, such as a half-written one, is as if it were not there.
+ *
+ * @param passedOver gets those files, by path and from any thread
+ */
+record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver) implements InputSite {
+    @Override
+    public Survey survey(SurveyRequest request) {
+        return survey(request, _ -> {});
+    }
+
+    @Override
+    public Survey survey(SurveyRequest request, Consumer<Survey> onFirst) {
+        Survey survey = site.survey(request, onFirst);
+        if (request.spec().published()) {
+            return survey;
+        }
+        Lists.filter(survey.unreadable(), file -> !file.path().isEmpty())
+                .forEach(file -> passedOver.put(file.path(), file));
+        return new Survey(
+                survey.files(),
+                survey.layouts(),
+                Lists.filter(survey.unreadable(), file -> file.path().isEmpty()));
+    }
+
+    @Override
+    public Store.Level levelOf(String root, SourceSpec spec, String folder) {
+        return site.levelOf(root, spec, folder);
+    }
+
+    @Override
+    public Sample sample(SampleRequest request) {
+        return site.sample(request);
+    }
+
+    @Override
+    public List<Inspection.Found> inspect(Inspection inspection) {
+        return site.inspect(inspection);
+    }
+}

@@ -1,0 +1,91 @@
+package reckon.coordinator.prepare;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import reckon.input.stored.StoredFiles;
+import reckon.plan.Source;
+import reckon.task.Preparation;
+
+/** How each file of one source stands in a pass. Safe for any thread. */
+final class SourceFiles {
+    /** A file of several sources has the last of its states. */
+    enum State {
+        KEPT,
+        STORED,
+        LARGE,
+        ARRIVING,
+        PENDING,
+        FAILED
+    }
+
+    final Source source;
+    private final List<State> states = new ArrayList<>();
+    private final SortedMap<Integer, String> errors = new TreeMap<>();
+    private long storedBytes;
+    private long fetchedBytes;
+
+    /** @param large those whose rows an earlier pass has found to save too little */
+    SourceFiles(Source source, StoredFiles stored, Set<Source.PinnedFile> large) {
+        this.source = source;
+        for (int file = 0; file < source.files().size(); file++) {
+            Source.PinnedFile pinned = source.files().get(file);
+            if (stored.isWhole(file) || pinned.pieces() == 0) {
+                states.add(State.KEPT);
+                storedBytes += stored.partsOf(file).stream()
+                        .mapToLong(StoredFiles.Part::bytes)
+                        .sum();
+            } else {
+                states.add(large.contains(pinned) ? State.LARGE : State.PENDING);
+            }
+        }
+    }
+
+    synchronized void note(int file, Preparation.Outcome outcome) {
+        fetchedBytes += outcome.fetchedBytes();
+        storedBytes += outcome.bytes();
+        states.set(
+                file,
+                switch (outcome.state()) {
+                    case STORED -> State.STORED;
+                    case TOO_YOUNG -> State.ARRIVING;
+                    case TOO_LARGE -> State.LARGE;
+                    case FAILED -> State.FAILED;
+                });
+        if (outcome.state() == Preparation.State.FAILED) {
+            errors.put(file, outcome.message());
+        }
+    }
+
+    /** It has failed only because it is not complete. */
+    synchronized void excuse(int file) {
+        states.set(file, State.ARRIVING);
+        errors.remove(file);
+    }
+
+    synchronized List<State> states() {
+        return List.copyOf(states);
+    }
+
+    synchronized List<Integer> filesIn(State state) {
+        return IntStream.range(0, states.size())
+                .filter(file -> states.get(file) == state)
+                .boxed()
+                .toList();
+    }
+
+    synchronized SortedMap<Integer, String> errors() {
+        return new TreeMap<>(errors);
+    }
+
+    synchronized long storedBytes() {
+        return storedBytes;
+    }
+
+    synchronized long fetchedBytes() {
+        return fetchedBytes;
+    }
+}
