@@ -16,6 +16,7 @@ import reckon.client.Client;
 import reckon.client.UnknownOutcomeException;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

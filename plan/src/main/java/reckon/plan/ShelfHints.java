@@ -4,37 +4,54 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * In which bundles of stored work a task should look for the rows of its files. They vouch for nothing: the task makes each
- * name itself. Every task gets all of them, so what grows with the files stays packed.
+ * In which bundles of stored work a task should look for the rows of its files, and how large the planner should take them to
+ * be. They vouch for nothing: the task makes each name itself. Every task gets all of them, so what grows with the files stays packed.
  *
- * @param bundles each different list that a file has
- * @param files for each, the number of its list in digits of a fixed width. Empty if none has any.
+ * @param lots one for each different list of bundles that a file has
+ * @param files for each, the number of its lot in digits of a fixed width. Empty if none has a bundle.
+ * @param ends by file, the pieces before which its entries end, unless one entry has them all
  */
-public record ShelfHints(List<List<String>> bundles, String files) {
-    public static final ShelfHints NONE = new ShelfHints(List.of(), "");
+public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<Integer>> ends) {
+    public static final ShelfHints NONE = new ShelfHints(List.of(), "", new TreeMap<>());
 
     private static final int RADIX = 36;
     private static final int DIGITS = 5;
 
-    /** @param byFile the bundles of each of a source's files */
-    public static ShelfHints of(List<List<String>> byFile) {
-        List<List<String>> lists = new ArrayList<>();
-        Map<List<String>, String> numbers = new HashMap<>();
+    /** The bytes and rows are those on the shelf, of the files that are there whole. */
+    public record Lot(List<String> bundles, long bytes, long rows) {}
+
+    /** @param byFile a lot of each of a source's files alone */
+    public static ShelfHints of(List<Lot> byFile, SortedMap<Integer, List<Integer>> ends) {
+        List<Lot> lots = new ArrayList<>();
+        Map<List<String>, Integer> numbers = new HashMap<>();
         StringBuilder files = new StringBuilder();
-        for (List<String> own : byFile) {
-            files.append(numbers.computeIfAbsent(own, _ -> {
-                lists.add(own);
-                String digits = Integer.toString(lists.size() - 1, RADIX);
-                return "0".repeat(DIGITS - digits.length()) + digits;
-            }));
+        for (Lot own : byFile) {
+            int number = numbers.computeIfAbsent(own.bundles, _ -> {
+                lots.add(new Lot(own.bundles, 0, 0));
+                return lots.size() - 1;
+            });
+            Lot sum = lots.get(number);
+            lots.set(number, new Lot(sum.bundles, sum.bytes + own.bytes, sum.rows + own.rows));
+            String digits = Integer.toString(number, RADIX);
+            files.repeat('0', DIGITS - digits.length()).append(digits);
         }
-        return lists.stream().allMatch(List::isEmpty) ? NONE : new ShelfHints(lists, files.toString());
+        return lots.stream().allMatch(lot -> lot.bundles.isEmpty())
+                ? NONE
+                : new ShelfHints(lots, files.toString(), ends);
+    }
+
+    /** Only if there are any. */
+    public int lotOf(int file) {
+        return Integer.parseInt(files, file * DIGITS, (file + 1) * DIGITS, RADIX);
     }
 
     public List<String> bundlesOf(int file) {
-        int end = (file + 1) * DIGITS;
-        return end > files.length() ? List.of() : bundles.get(Integer.parseInt(files, end - DIGITS, end, RADIX));
+        return (file + 1) * DIGITS > files.length()
+                ? List.of()
+                : lots.get(lotOf(file)).bundles();
     }
 }

@@ -1,5 +1,7 @@
 package reckon.input.stored;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -92,6 +94,19 @@ public final class StoredFiles {
     }
 
     public ShelfHints hints() {
-        return ShelfHints.of(Lists.map(parts, own -> Lists.distinct(Lists.map(own, Part::bundle))));
+        List<ShelfHints.Lot> lots = new ArrayList<>();
+        SortedMap<Integer, List<Integer>> ends = new TreeMap<>();
+        for (int file = 0; file < parts.size(); file++) {
+            List<Part> own = partsOf(file);
+            List<Part> counted = isWhole(file) ? own : List.of();
+            lots.add(new ShelfHints.Lot(
+                    Lists.distinct(Lists.map(own, Part::bundle)),
+                    counted.stream().mapToLong(Part::bytes).sum(),
+                    counted.stream().mapToLong(Part::rows).sum()));
+            if (own.size() > 1 || own.size() > counted.size()) {
+                ends.put(file, Lists.map(own, Part::endPiece));
+            }
+        }
+        return ShelfHints.of(lots, ends);
     }
 }

@@ -1,5 +1,7 @@
 package reckon.planner.stage;
 
+import reckon.planner.estimate.StoredShare;
+import java.util.stream.DoubleStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,35 +17,101 @@ import reckon.planner.estimate.Costs;
 /**
  * Bundles the pieces of a source's files into tasks of even size. Files go into one task only if they have the same
  * holders: a task whose files shared just one machine could not run after losing it, though every file had copies left.
+ *
+ * <p>Of stored rows a task gets a stretch of one bundle, which is one request. The other files are spread over all tasks, so
+ * that tasks are even whatever the store's speed, and the counts of the first speak for all.
  */
 final class SplitBundler {
+    /** Stored rows are all sent on. At this speed a task gets 15 MB of them, beside which its two requests' delay is small. */
+    private static final double STORED_BYTES_A_SECOND = 500e6;
+
     private final List<Source.PinnedFile> files;
     private final double secondsPerByte;
+    private final StoredShare stored;
 
     /** @param scanSeconds reading all the files, once they are open */
     SplitBundler(Source source, double scanSeconds) {
         files = source.files();
+        stored = new StoredShare(source);
         secondsPerByte = scanSeconds
                 / Math.max(
                         1, files.stream().mapToDouble(Source.PinnedFile::bytes).sum());
     }
 
     double seconds() {
-        return files.stream().mapToDouble(this::seconds).sum();
+        return IntStream.range(0, files.size())
+                .mapToDouble(file -> stored.has(file) ? storedSeconds(file) : seconds(files.get(file)))
+                .sum();
+    }
+
+    /** Of all the source's rows, the share that its scans will read. */
+    double shareRead() {
+        double all = files.stream().mapToDouble(Source.PinnedFile::rows).sum();
+        return stored.isEmpty() ? 1 : (all - stored.inputRows() + stored.rows()) / Math.max(1, all);
     }
 
     /** About so many tasks, and at least one. */
     List<List<Split>> bundle(int tasks) {
         double taskSeconds = seconds() / tasks;
         List<Integer> readable = IntStream.range(0, files.size())
-                .filter(file -> files.get(file).pieces() > 0)
+                .filter(file -> files.get(file).pieces() > 0 && !stored.has(file))
                 .boxed()
                 .toList();
+        if (!stored.isEmpty()) {
+            double others = readable.stream().mapToDouble(file -> seconds(files.get(file))).sum();
+            return withStored(cut(readable, others / tasks), tasks);
+        }
         List<List<Split>> bundles = new ArrayList<>();
         for (List<Integer> group : Lists.grouped(readable, this::holdersOf)) {
             bundles.addAll(cut(group, taskSeconds));
         }
         return bundles.isEmpty() ? List.of(List.of()) : bundles;
+    }
+
+    /** Fills the tasks up with stored rows, those most that have least. No file then has holders. */
+    private List<List<Split>> withStored(List<List<Split>> others, int wanted) {
+        List<List<Split>> tasks = new ArrayList<>();
+        double[] room = new double[Math.max(wanted, others.size())];
+        double mean = seconds() / room.length;
+        for (int task = 0; task < room.length; task++) {
+            tasks.add(new ArrayList<>(task < others.size() ? others.get(task) : List.of()));
+            room[task] = Math.max(
+                    0,
+                    mean - tasks.getLast().stream()
+                            .mapToDouble(split -> shareOf(split) * seconds(files.get(split.file())))
+                            .sum());
+        }
+        List<Integer> order = stored.files();
+        double scale = DoubleStream.of(room).sum() / order.stream().mapToDouble(this::storedSeconds).sum();
+        int task = 0;
+        double left = room[0];
+        for (int file : order) {
+            int first = 0;
+            for (int end : stored.endsOf(file)) {
+                Split entry = new Split(file, first, end);
+                double seconds = shareOf(entry) * storedSeconds(file) * scale;
+                while (left < seconds / 2 && task + 1 < room.length) {
+                    left += room[++task];
+                }
+                tasks.get(task).add(entry);
+                left -= seconds;
+                first = end;
+            }
+        }
+        return tasks.stream()
+                .filter(splits -> !splits.isEmpty())
+                .map(splits -> splits.stream()
+                        .sorted(Comparator.comparingInt(Split::file).thenComparingInt(Split::firstPiece))
+                        .toList())
+                .toList();
+    }
+
+    private double shareOf(Split split) {
+        return (double) (split.endPiece() - split.firstPiece()) / files.get(split.file()).pieces();
+    }
+
+    private double storedSeconds(int file) {
+        return Math.max(1, stored.bytesOf(file)) / STORED_BYTES_A_SECOND;
     }
 
     /** So many single pieces, evenly spaced over all files, in about so many tasks. All pieces, if there are no more. */

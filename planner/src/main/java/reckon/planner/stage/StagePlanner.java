@@ -1,5 +1,6 @@
 package reckon.planner.stage;
 
+import reckon.planner.estimate.CountedStatistics;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +42,16 @@ public final class StagePlanner {
 
     private Draft place(Statistics statistics, PlanOptions options, boolean skipsBranches) {
         Pipeline pipeline = rewritten.pipeline();
-        Context fresh = Context.of(pipeline, new Estimator(pipeline, statistics), options);
+        Context fresh = Context.of(pipeline, estimatorOf(statistics), options);
         SkippedBranches branches = new SkippedBranches(skipsBranches);
         List<Placement.Listed> placed =
                 new Placement(pipeline, new StepNames(written, pipeline), fresh, branches).run();
         Needs needed = new Needs(fresh.graph());
         return branches.areStillMade(needed) ? new Draft(fresh, placed, needed) : place(statistics, options, false);
+    }
+
+    private Estimator estimatorOf(Statistics statistics) {
+        return new Estimator(rewritten.pipeline(), new CountedStatistics(statistics, rewritten.pipeline().sources()));
     }
 
     public static Planned plan(Pipeline written, Rewritten rewritten, Statistics statistics, PlanOptions options) {
@@ -131,7 +136,7 @@ public final class StagePlanner {
     /** Of the same stages, given other statistics and another cluster. */
     public Outlook outlook(Statistics statistics, PlanOptions.Cluster cluster) {
         var recount =
-                new Recount(context.graph(), context.estimator(), new Estimator(rewritten.pipeline(), statistics));
+                new Recount(context.graph(), context.estimator(), estimatorOf(statistics));
         StageWriter again = write(new StageWriter.Sizes(recount::rows, recount::widening), cluster);
         Map<Edge, Node> senders = again.senders();
         return new Outlook(

@@ -105,8 +105,7 @@ final class StageSummary {
             Source source = sources.get(scan.source());
             double share = Math.min(1, node.rows() / (double) Math.max(1, source.rows()));
             return share
-                    * (Costs.scanSeconds(source, scan.columns())
-                            + source.files().size() * Costs.FILE_OPEN_SECONDS);
+                    * new SplitBundler(source, Costs.scanSeconds(source, scan.columns())).seconds();
         }
         double seconds =
                 node.inputs().isEmpty() ? 0 : rows.applyAsDouble(node.inputs().getFirst()) * Costs.rowSeconds(operator);

@@ -1,5 +1,8 @@
 package reckon.planner.stage;
 
+import reckon.plan.ShelfHints;
+import reckon.plan.Lists;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.IntSummaryStatistics;
@@ -63,6 +66,36 @@ class SplitBundlerTest {
                 .containsExactlyElementsOf(IntStream.range(0, 50)
                         .mapToObj(file -> new Split(file, 0, 8))
                         .toList());
+    }
+
+    @Test
+    void aTaskReadsNeighboursOfFewBundlesAndItsShareOfTheOtherFiles() {
+        List<Source.PinnedFile> files =
+                IntStream.range(0, 4000).mapToObj(_ -> file(4, List.of())).toList();
+        // Files arrive by the hour and are sorted by depot, so neighbours by path lie in different bundles.
+        List<ShelfHints.Lot> lots = IntStream.range(0, 4000)
+                .mapToObj(file -> file % 100 == 0
+                        ? new ShelfHints.Lot(List.of(), 0, 0)
+                        : new ShelfHints.Lot(List.of("hour " + file % 24), 100_000 + 10_000 * (file % 24), 2_000))
+                .toList();
+        ShelfHints hints = ShelfHints.of(lots, new TreeMap<>(Map.of(7, List.of(3, 4))));
+        List<List<Split>> tasks = new SplitBundler(source(files).withHints(hints), 32).bundle(40);
+        assertThat(tasks).hasSize(40);
+        assertThat(pieces(tasks.stream().flatMap(List::stream)))
+                .containsExactlyInAnyOrderElementsOf(
+                        pieces(IntStream.range(0, 4000).mapToObj(file -> new Split(file, 0, 4))));
+        long mean = lots.stream().mapToLong(ShelfHints.Lot::bytes).sum() / 40;
+        for (List<Split> task : tasks) {
+            List<Split> stored = Lists.filter(task, split -> split.file() % 100 != 0);
+            assertThat(task).hasSize(stored.size() + 1);
+            assertThat(Lists.distinct(Lists.map(stored, split -> hints.bundlesOf(split.file()))))
+                    .hasSizeLessThanOrEqualTo(3);
+            assertThat(stored.stream().mapToLong(split -> lots.get(split.file()).bytes()).sum())
+                    .isBetween(mean * 97 / 100, mean * 103 / 100);
+            assertThat(stored)
+                    .allMatch(split -> split.equals(new Split(split.file(), 0, 4))
+                            || List.of(new Split(7, 0, 3), new Split(7, 3, 4)).contains(split));
+        }
     }
 
     @Test
