@@ -24,7 +24,8 @@ import tools.jackson.databind.node.ObjectNode;
         name = "prepare",
         description =
                 "Does, for the files that are there now, the work that needs no other file, and stores it for the night's run.",
-        footer = "%nIt uses no key, number or claim, and may be repeated or killed. It exits with 1 if it has found a bad file.",
+        footer =
+                "%nIt uses no key, number or claim, and may be repeated or killed. It exits with 1 if it has found a bad file.",
         sortOptions = false)
 final class PrepareCommand implements Callable<Integer> {
     @Mixin
@@ -33,7 +34,8 @@ final class PrepareCommand implements Callable<Integer> {
     @Option(
             names = "--expect",
             paramLabel = "LIST",
-            description = "Verify the listed sizes and checksums of the files that are there, so that the run need not.")
+            description =
+                    "Verify the listed sizes and checksums of the files that are there, so that the run need not.")
     @Nullable
     Path expect;
 
@@ -83,7 +85,8 @@ final class PrepareCommand implements Callable<Integer> {
             both.put(sum, earlier.path(sum).asLong() + later.path(sum).asLong());
         }
         return both.put(
-                "seconds", earlier.path("seconds").asDouble() + later.path("seconds").asDouble());
+                "seconds",
+                earlier.path("seconds").asDouble() + later.path("seconds").asDouble());
     }
 
     /** Only a mistake in its first request ends it. Whatever goes wrong later, the next file or leader may mend. */
@@ -100,7 +103,9 @@ final class PrepareCommand implements Callable<Integer> {
                 }
                 shown = standing;
             } catch (ReckonException | UnknownOutcomeException e) {
-                if (shown.isEmpty() && e instanceof ReckonException first && first.kind() == ReckonException.Kind.USAGE) {
+                if (shown.isEmpty()
+                        && e instanceof ReckonException first
+                        && first.kind() == ReckonException.Kind.USAGE) {
                     throw e;
                 }
                 String error = String.valueOf(e.getMessage());
@@ -109,7 +114,8 @@ final class PrepareCommand implements Callable<Integer> {
                 }
                 shown = error;
             }
-            LockSupport.parkNanos(Duration.ofSeconds(isBehind ? 1 : everySeconds).toNanos());
+            LockSupport.parkNanos(
+                    Duration.ofSeconds(isBehind ? 1 : everySeconds).toNanos());
         }
     }
 
@@ -132,9 +138,14 @@ final class PrepareCommand implements Callable<Integer> {
                             readiness.path("seconds").asDouble(),
                             megabytes(readiness.path("fetched_bytes"))));
             if (!watch) {
-                readiness.path("sources").valueStream().filter(source -> source.has("why_not"))
+                readiness
+                        .path("sources")
+                        .valueStream()
+                        .filter(source -> source.has("why_not"))
                         .forEach(source -> lines.add("  Left to the run: %s, since %s."
-                                .formatted(source.path("source").asString(), source.path("why_not").asString())));
+                                .formatted(
+                                        source.path("source").asString(),
+                                        source.path("why_not").asString())));
             }
             troublesOf(readiness).forEach(line -> lines.add("  " + line));
             return Shown.eachOnALine(lines);

@@ -116,11 +116,12 @@ final class StatusCommand implements Callable<Integer> {
             lines.add("Prepared");
         }
         for (JsonNode night : view.prepared()) {
-            lines.add("  %s on %s, as of %s: %s".formatted(
-                    night.path("file").asString(),
-                    night.path("input").asString(),
-                    night.path("listed").asString(),
-                    PrepareCommand.summaryOf(night)));
+            lines.add("  %s on %s, as of %s: %s"
+                    .formatted(
+                            night.path("file").asString(),
+                            night.path("input").asString(),
+                            night.path("listed").asString(),
+                            PrepareCommand.summaryOf(night)));
             PrepareCommand.troublesOf(night).stream().limit(MOST_TROUBLES).forEach(line -> lines.add("    " + line));
         }
         lines.add("Series");

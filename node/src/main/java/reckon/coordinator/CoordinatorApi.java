@@ -104,7 +104,10 @@ record CoordinatorApi(
                                         .requests()
                                         .explain(request.bodyAs(PipelineRequest.class))))
                         .openTo(TokenRole.ANALYST),
-                Route.post("/v1/prepare", request -> Optional.of(leadership.get().preparations().prepare(request.bodyAs(PipelineRequest.class))))
+                Route.post(
+                                "/v1/prepare",
+                                request -> Optional.of(
+                                        leadership.get().preparations().prepare(request.bodyAs(PipelineRequest.class))))
                         .openTo(TokenRole.SUBMITTER),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request)))
                         .announcedBy(this::announce)

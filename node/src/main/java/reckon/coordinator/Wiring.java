@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.coordinator.prepare.Preparations;
 import java.nio.file.Path;
 import reckon.coordinator.admission.Admission;
 import reckon.coordinator.admission.CommittedPlans;
@@ -24,6 +23,7 @@ import reckon.coordinator.member.Peers;
 import reckon.coordinator.member.Threads;
 import reckon.coordinator.planning.ClusterPlanning;
 import reckon.coordinator.planning.RequestPlanner;
+import reckon.coordinator.prepare.Preparations;
 import reckon.coordinator.records.InputVersions;
 import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
@@ -101,6 +101,6 @@ record Wiring(
                         planner,
                         new Rationed<>(System::nanoTime, RunViews::isLarge)),
                 CatalogHost.start(majority, warehouse, warehouseAddress, publisher, term),
- new Preparations(requests, planning.sites(), warehouseAddress));
+                new Preparations(requests, planning.sites(), warehouseAddress));
     }
 }

@@ -1,7 +1,5 @@
 package reckon.site;
 
-import reckon.task.Preparation;
-import reckon.plan.Source;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +23,9 @@ import reckon.input.site.Inspection;
 import reckon.input.site.RemoteSite;
 import reckon.net.Transport;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.task.Preparation;
 
 /** The leader's side of the workers' {@link SiteService}s. Safe for any thread. */
 public final class RemoteSites {

@@ -1,7 +1,5 @@
 package reckon.site;
 
-import reckon.task.Preparation;
-import reckon.plan.Source;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import reckon.input.format.Sample;
@@ -11,7 +9,9 @@ import reckon.input.pin.PublishedFile;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.task.Preparation;
 
 /** The calls of an {@link InputSite}, and their answers under the same id. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

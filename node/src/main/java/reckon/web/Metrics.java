@@ -1,6 +1,5 @@
 package reckon.web;
 
-import reckon.api.Readiness;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -19,6 +18,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.api.ClusterStatus;
+import reckon.api.Readiness;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 
@@ -147,7 +147,11 @@ public final class Metrics {
         nights("files", "Files that have arrived, of the sources that can be prepared", nights, Readiness::files);
         nights("ready_files", "Of those, the prepared ones", nights, Readiness::preparedFiles);
         nights("left_bytes", "The size of the others", nights, night -> night.bytes() - night.preparedBytes());
-        nights("problems", "Findings that may fail the run", nights, night -> night.problems().size());
+        nights(
+                "problems",
+                "Findings that may fail the run",
+                nights,
+                night -> night.problems().size());
         nights("unreadable_files", "Files that cannot be opened yet", nights, Readiness::unreadableFiles);
         nights(
                 "listed_timestamp_seconds",

@@ -56,7 +56,9 @@ final class Preparer {
     private SiteMessage prepare(SiteMessage.AskPreparation ask, BooleanSupplier givesWay) {
         try {
             List<Source.PinnedFile> files = ask.source().files();
-            settings.inputRoots().withoutStagingOf(ask.warehouse()).check(ask.root(), Lists.map(files, Source.PinnedFile::path));
+            settings.inputRoots()
+                    .withoutStagingOf(ask.warehouse())
+                    .check(ask.root(), Lists.map(files, Source.PinnedFile::path));
             return new SiteMessage.Prepared(
                     ask.id(),
                     Preparation.store(

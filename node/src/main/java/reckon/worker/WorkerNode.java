@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.site.SiteMessage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -18,6 +17,7 @@ import reckon.net.TrafficWarmUp;
 import reckon.net.Transport;
 import reckon.peers.Role;
 import reckon.plan.ReckonException;
+import reckon.site.SiteMessage;
 import reckon.task.Folders;
 import reckon.task.Kernel;
 import reckon.task.MemorySplit;
@@ -102,11 +102,9 @@ public final class WorkerNode implements AutoCloseable {
         requireHardLinks(tasks);
         runner = runners.apply(tasks);
         Path blocks = Files.createDirectories(scratch.resolve("blocks"));
-        Preparer preparer = new Preparer(
-                runner,
-                settings,
-                Files.createDirectories(scratch.resolve("prepared")));
-        host = new WorkerHost(settings, messaging.with(preparer), new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
+        Preparer preparer = new Preparer(runner, settings, Files.createDirectories(scratch.resolve("prepared")));
+        host = new WorkerHost(
+                settings, messaging.with(preparer), new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
     }
 
     /** Only by a second link can a block that DuckDB has spilled be checked once it was read. */

@@ -58,9 +58,9 @@ class RolesTest {
                     "GET /iceberg/v1/namespaces/X/tables",
                     "GET /iceberg/v1/namespaces/X/tables/X"),
             TokenRole.ANALYST,
-            List.of("POST /v1/runs", "POST /v1/explain", "POST /v1/prepare", "POST /v1/runs/X/differences"),
+            List.of("POST /v1/runs", "POST /v1/explain", "POST /v1/runs/X/differences"),
             TokenRole.SUBMITTER,
-            List.of("POST /v1/runs/X/cancel"),
+            List.of("POST /v1/runs/X/cancel", "POST /v1/prepare"),
             TokenRole.OPERATOR,
             List.of(
                     "POST /v1/runs/X/retire",

@@ -115,7 +115,9 @@ class PrepareTest {
 
         String error = office.submit("night", sql).path("error").asString();
         assertThat(error).contains("events/1.csv", "twelve");
-        assertThat(office.submit("plain", sql, "without", List.of("reuse")).path("error").asString())
+        assertThat(office.submit("plain", sql, "without", List.of("reuse"))
+                        .path("error")
+                        .asString())
                 .isEqualTo(error);
     }
 
@@ -140,7 +142,9 @@ class PrepareTest {
         deliver(office, 0, 1);
         office.writeCustomers(5, "1.5");
         Path file = office.file(NIGHT + "; CREATE TABLE everyone AS FROM read_parquet('customers.parquet')");
-        assertThat(office.call(List.of("explain", file, "--input", office.input)).expect(0).out())
+        assertThat(office.call(List.of("explain", file, "--input", office.input))
+                        .expect(0)
+                        .out())
                 .containsPattern("events/\\*.parquet +cents, customer, kind, note, shipment of rows where kind = 7")
                 .containsPattern("customers.parquet +no: no filter");
     }
@@ -150,7 +154,9 @@ class PrepareTest {
     }
 
     private static List<Integer> counts(JsonNode prepared, String... fields) {
-        return Arrays.stream(fields).map(field -> prepared.path(field).asInt(-1)).toList();
+        return Arrays.stream(fields)
+                .map(field -> prepared.path(field).asInt(-1))
+                .toList();
     }
 
     private static void assertAsDuckDb(Office office, JsonNode night) {

@@ -1,6 +1,5 @@
 package reckon.input.pin;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import reckon.input.store.Fingerprint;
 import reckon.input.store.Origin;
 import reckon.plan.FileRead;
 import reckon.plan.Json;
+import reckon.plan.Lists;
 import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;

@@ -1,11 +1,11 @@
 package reckon.input.stored;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import reckon.input.Parallel;

@@ -3,6 +3,8 @@ package reckon.coordinator.planning;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
@@ -10,7 +12,6 @@ import reckon.input.store.Store;
 import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.SourceSpec;
-import reckon.input.format.Sample;import reckon.input.format.SampleRequest;
 
 /**
  * An input that is still being delivered. A file that cannot be opened, such as a half-written one, is as if it were not there.

@@ -1,6 +1,5 @@
 package reckon.coordinator.planning;
 
-import reckon.input.store.Unreadable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -36,6 +35,7 @@ import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.InputPlace;
+import reckon.input.store.Unreadable;
 import reckon.input.stored.StoredFiles;
 import reckon.ledger.LedgerView;
 import reckon.plan.Lists;

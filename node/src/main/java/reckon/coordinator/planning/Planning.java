@@ -1,7 +1,5 @@
 package reckon.coordinator.planning;
 
-import reckon.planner.driver.Rewriter;
-import java.util.function.UnaryOperator;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
@@ -35,6 +34,7 @@ import reckon.planner.PlanOptions;
 import reckon.planner.Statistics;
 import reckon.planner.driver.Planner;
 import reckon.planner.driver.ReadFields;
+import reckon.planner.driver.Rewriter;
 import reckon.planner.driver.ScanFilters;
 import reckon.planner.explain.Explanation;
 import reckon.planner.stage.Planned;
@@ -85,8 +85,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PlanOptions options = RequestedOptions.of(request, cluster);
             Delivery delivery = new Delivery(input, request.expect());
             BindSettings settings = open(request, now, catalog, published);
-            Pipeline pipeline =
-                    laps.time("binding", () -> bind(request, settings, catalog, published, samples::begin, delivery, laps));
+            Pipeline pipeline = laps.time(
+                    "binding", () -> bind(request, settings, catalog, published, samples::begin, delivery, laps));
             laps.note(catalog.input().account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
@@ -121,7 +121,13 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         try (catalog) {
             BindSettings settings = open(request, now, catalog, published);
             Pipeline pipeline = bind(
-                    request, settings, catalog, published, source -> source, new Delivery(input, List.of()), new Laps());
+                    request,
+                    settings,
+                    catalog,
+                    published,
+                    source -> source,
+                    new Delivery(input, List.of()),
+                    new Laps());
             requireMountsRead(request, pipeline.sources());
             List<Source> read = ReadFields.of(pipeline);
             catalog.check(read);
@@ -176,7 +182,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     .bind(
                             new EarlyBinding(
                                     catalog,
-onPinned,
+                                    onPinned,
                                     (foresee, sources) -> Binders.SHARED.bind(
                                             request.file(),
                                             sql,

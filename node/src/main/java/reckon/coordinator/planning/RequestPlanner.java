@@ -1,8 +1,7 @@
 package reckon.coordinator.planning;
 
-import reckon.input.store.Unreadable;
-import java.util.SortedMap;
 import java.time.Instant;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -14,6 +13,7 @@ import reckon.coordinator.records.InputVersions;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.catalog.AdmittedListing;
 import reckon.input.catalog.Catalog;
+import reckon.input.store.Unreadable;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.warehouse.Warehouse;

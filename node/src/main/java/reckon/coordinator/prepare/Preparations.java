@@ -144,8 +144,8 @@ public final class Preparations {
         for (int slot = 0; slot < most; slot++) {
             for (WorkerInfo worker : workers) {
                 if (slot < worker.slots()) {
-                    slots.add(batch -> Parallel.await(
-                            sites.prepare(worker.address(), request.root(), request.timeZone(), batch)));
+                    slots.add(batch ->
+                            Parallel.await(sites.prepare(worker.address(), request.root(), request.timeZone(), batch)));
                 }
             }
         }
@@ -156,8 +156,8 @@ public final class Preparations {
     private static void excuseUnfinished(SourceFiles files, Delivery delivery) {
         List<Integer> failed = files.filesIn(SourceFiles.State.FAILED);
         List<Integer> first = failed.subList(0, Math.min(failed.size(), FAILURES_AT_ONCE));
-        List<Boolean> atRest =
-                Parallel.map(first, FAILURES_AT_ONCE, file -> delivery.isAtRest(Pins.only(files.source, List.of(file))));
+        List<Boolean> atRest = Parallel.map(
+                first, FAILURES_AT_ONCE, file -> delivery.isAtRest(Pins.only(files.source, List.of(file))));
         for (int i = 0; i < first.size(); i++) {
             if (!atRest.get(i)) {
                 files.excuse(first.get(i));

@@ -61,6 +61,7 @@ public record PreparedLine(
     String text() {
         return whyNot != null
                 ? "no: " + whyNot
-                : "%s of %s".formatted(String.join(", ", columns), filter == null ? "all rows" : "rows where " + filter);
+                : "%s of %s"
+                        .formatted(String.join(", ", columns), filter == null ? "all rows" : "rows where " + filter);
     }
 }

@@ -203,7 +203,8 @@ final class Placement {
         double rows = estimator.rows(scan);
         return Rows.of(graph.scan(
                 scan,
-                SplitBundler.scattered(bundler.bundle(context.sizing().scanTasks(rows * bundler.shareRead(), bundler.seconds()))),
+                SplitBundler.scattered(
+                        bundler.bundle(context.sizing().scanTasks(rows * bundler.shareRead(), bundler.seconds()))),
                 rows));
     }
 

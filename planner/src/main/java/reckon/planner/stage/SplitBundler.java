@@ -1,18 +1,18 @@
 package reckon.planner.stage;
 
-import reckon.planner.estimate.StoredShare;
-import java.util.stream.DoubleStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.planner.estimate.Costs;
+import reckon.planner.estimate.StoredShare;
 
 /**
  * Bundles the pieces of a source's files into tasks of even size. Files go into one task only if they have the same
@@ -58,7 +58,9 @@ final class SplitBundler {
                 .boxed()
                 .toList();
         if (!stored.isEmpty()) {
-            double others = readable.stream().mapToDouble(file -> seconds(files.get(file))).sum();
+            double others = readable.stream()
+                    .mapToDouble(file -> seconds(files.get(file)))
+                    .sum();
             return withStored(cut(readable, others / tasks), tasks);
         }
         List<List<Split>> bundles = new ArrayList<>();
@@ -77,12 +79,14 @@ final class SplitBundler {
             tasks.add(new ArrayList<>(task < others.size() ? others.get(task) : List.of()));
             room[task] = Math.max(
                     0,
-                    mean - tasks.getLast().stream()
-                            .mapToDouble(split -> shareOf(split) * seconds(files.get(split.file())))
-                            .sum());
+                    mean
+                            - tasks.getLast().stream()
+                                    .mapToDouble(split -> shareOf(split) * seconds(files.get(split.file())))
+                                    .sum());
         }
         List<Integer> order = stored.files();
-        double scale = DoubleStream.of(room).sum() / order.stream().mapToDouble(this::storedSeconds).sum();
+        double scale = DoubleStream.of(room).sum()
+                / order.stream().mapToDouble(this::storedSeconds).sum();
         int task = 0;
         double left = room[0];
         for (int file : order) {
@@ -107,7 +111,8 @@ final class SplitBundler {
     }
 
     private double shareOf(Split split) {
-        return (double) (split.endPiece() - split.firstPiece()) / files.get(split.file()).pieces();
+        return (double) (split.endPiece() - split.firstPiece())
+                / files.get(split.file()).pieces();
     }
 
     private double storedSeconds(int file) {

@@ -1,6 +1,5 @@
 package reckon.planner.stage;
 
-import reckon.planner.estimate.CountedStatistics;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
+import reckon.planner.estimate.CountedStatistics;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Rewritten;
 
@@ -51,7 +51,9 @@ public final class StagePlanner {
     }
 
     private Estimator estimatorOf(Statistics statistics) {
-        return new Estimator(rewritten.pipeline(), new CountedStatistics(statistics, rewritten.pipeline().sources()));
+        return new Estimator(
+                rewritten.pipeline(),
+                new CountedStatistics(statistics, rewritten.pipeline().sources()));
     }
 
     public static Planned plan(Pipeline written, Rewritten rewritten, Statistics statistics, PlanOptions options) {
@@ -135,8 +137,7 @@ public final class StagePlanner {
 
     /** Of the same stages, given other statistics and another cluster. */
     public Outlook outlook(Statistics statistics, PlanOptions.Cluster cluster) {
-        var recount =
-                new Recount(context.graph(), context.estimator(), estimatorOf(statistics));
+        var recount = new Recount(context.graph(), context.estimator(), estimatorOf(statistics));
         StageWriter again = write(new StageWriter.Sizes(recount::rows, recount::widening), cluster);
         Map<Edge, Node> senders = again.senders();
         return new Outlook(

@@ -104,8 +104,7 @@ final class StageSummary {
         if (operator instanceof Rel.Scan scan) {
             Source source = sources.get(scan.source());
             double share = Math.min(1, node.rows() / (double) Math.max(1, source.rows()));
-            return share
-                    * new SplitBundler(source, Costs.scanSeconds(source, scan.columns())).seconds();
+            return share * new SplitBundler(source, Costs.scanSeconds(source, scan.columns())).seconds();
         }
         double seconds =
                 node.inputs().isEmpty() ? 0 : rows.applyAsDouble(node.inputs().getFirst()) * Costs.rowSeconds(operator);

@@ -1,12 +1,10 @@
 package reckon.planner.stage;
 
-import reckon.plan.ShelfHints;
-import reckon.plan.Lists;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,7 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Format;
+import reckon.plan.Lists;
 import reckon.plan.Pinning;
+import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
@@ -90,7 +90,9 @@ class SplitBundlerTest {
             assertThat(task).hasSize(stored.size() + 1);
             assertThat(Lists.distinct(Lists.map(stored, split -> hints.bundlesOf(split.file()))))
                     .hasSizeLessThanOrEqualTo(3);
-            assertThat(stored.stream().mapToLong(split -> lots.get(split.file()).bytes()).sum())
+            assertThat(stored.stream()
+                            .mapToLong(split -> lots.get(split.file()).bytes())
+                            .sum())
                     .isBetween(mean * 97 / 100, mean * 103 / 100);
             assertThat(stored)
                     .allMatch(split -> split.equals(new Split(split.file(), 0, 4))
