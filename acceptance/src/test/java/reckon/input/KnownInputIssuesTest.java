@@ -84,14 +84,14 @@ class KnownInputIssuesTest {
         }
     }
 
-    /** The expected ids are DuckDB 1.5.1's, which reads these columns as a DATE and a BOOLEAN. */
+    /** Undeclared, they are text. A report that copies them must keep them, and the column cannot tell it from these. */
     @ParameterizedTest
     @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
-            ORDER BY day DESC LIMIT 1 ~ types = {day: 'DATE'}, dateformat = '%m/%d/%y'
-            WHERE paid = 'true'       ~ types = {paid: 'BOOLEAN'}
+            ORDER BY day DESC LIMIT 1 ~ [1] ~ types = {day: 'DATE'}, dateformat = '%m/%d/%y'
+            WHERE paid = 'true'       ~ []  ~ types = {paid: 'BOOLEAN'}
             """)
-    void aReportReadsShortYearsAndFlagsAsDuckDbDoes(String clause, String declaration, @TempDir Path folder)
-            throws IOException {
+    void aReportMustDeclareShortYearsAndFlagsToHaveTheirMeaning(
+            String clause, String asText, String declaration, @TempDir Path folder) throws IOException {
         try (InProcess engine = new InProcess(folder)) {
             Files.writeString(
                     Files.createDirectories(engine.input()).resolve("a.csv"),
@@ -103,18 +103,27 @@ class KnownInputIssuesTest {
                             .output()
                     + "/t/*.parquet'");
             assertThat(ids.apply(", " + declaration)).containsExactly("2");
-            List<String> undeclared = ids.apply("");
-            ExpectedToFail.because(
-                    "they stay text, and only a pipeline that bills must declare them",
-                    () -> assertThat(undeclared).containsExactly("2"));
+            assertThat(ids.apply("")).hasToString(asText);
         }
     }
 
     @Test
     void aPaddedMonthMayBeComparedBesideAGuessedInteger() throws IOException {
         write("a.csv", "id,day/1,2027-01-04/");
-        var _ = checked("SELECT day FROM 'a.csv' WHERE month(day) = '01'::INTEGER");
-        Throwable refusal = catchThrowable(() -> checked("SELECT day FROM 'a.csv' WHERE month(day) = '01'"));
+        var _ = checked("SELECT id FROM 'a.csv' WHERE month(day) = '01' AND id > 0 AND day(day) IN ('04', '05')");
+        for (String guessed :
+                List.of("id = '01'", "month(day) + id = '02'", "'01' IN (month(day), id)", "[id][1] = '01'")) {
+            assertThatThrownBy(() -> checked("SELECT day FROM 'a.csv' WHERE " + guessed))
+                    .hasMessageContaining("leading zero");
+        }
+    }
+
+    @Test
+    void soMayOneThatHasBecomeAColumn() throws IOException {
+        write("a.csv", "id,day/1,2027-01-04/");
+        String query = "FROM (SELECT month(day) AS m FROM 'a.csv') WHERE m = '01'";
+        var _ = checked(query + "::INTEGER");
+        Throwable refusal = catchThrowable(() -> checked(query));
         assertThat(Optional.ofNullable(refusal).stream())
                 .allMatch(each -> each.toString().contains("leading zero"));
         ExpectedToFail.because(

@@ -11,6 +11,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.input.catalog.Catalog;
 import reckon.input.site.LocalSite;
@@ -229,6 +232,26 @@ class UndeclaredColumnsTest {
         var _ = admit(sql + INDEX);
         return RunningCluster.rows("SELECT coalesce(v::VARCHAR, 'none') FROM '"
                 + engine.run(sql, InProcess.OPTIONS).output() + "/t/*.parquet'");
+    }
+
+    /** The first value fills the sample. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {"7~n/a~2", "9,25~12,50~2", "''~7~400000"})
+    void aReportMayCopyNumbersThatWouldBeText(String first, String last, int times) throws IOException {
+        column("a.csv", (first + "|").repeat(times) + last);
+        Function<String, List<String>> copied = options -> {
+            var _ = admit(READS_V.formatted(options));
+            return RunningCluster.rows("SELECT max(v) FILTER (v = '" + last + "') FROM '"
+                    + engine.run(READS_V.formatted(options), InProcess.OPTIONS).output() + "/t/*.parquet'");
+        };
+        assertThat(copied.apply(", types = {v: 'VARCHAR'}")).containsExactly(last);
+        Throwable refusal = catchThrowable(() -> copied.apply(""));
+        assertThat(Stream.ofNullable(refusal)).allMatch(each -> each.toString().contains("types"));
+        ExpectedToFail.because(
+                "the column is judged, and another report could order it",
+                () -> assertThat(refusal).isNull());
     }
 
     private Pipeline admit(String sql) {

@@ -23,6 +23,7 @@ import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.planning.StandingClaims;
 import reckon.iceberg.scan.IcebergTables;
+import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.catalog.Catalog;
 import reckon.input.delivery.Delivery;
@@ -30,6 +31,9 @@ import reckon.input.delivery.InputFiles;
 import reckon.input.delivery.PinnedCopies;
 import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
+import reckon.input.store.OpenFile;
+import reckon.input.store.Store;
+import reckon.parquet.Footer;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Expr;
@@ -176,7 +180,8 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 || !source.spec().options().keySet().stream().allMatch("columns"::equals)
                 || source.files().stream().anyMatch(file -> file.path().contains("="))
                 || source.files().stream().map(Source.PinnedFile::path).anyMatch(Mounts.of(root)::has)
-                || !PinnedCopies.areAlike(source)) {
+                || !PinnedCopies.areAlike(source)
+                || !haveOrderedBounds(source)) {
             return false;
         }
         String columns = Sql.commas(
@@ -195,6 +200,23 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         } catch (SQLException refusedByDuckDb) {
             return false;
         }
+    }
+
+    /** DuckDB skips rows by any bounds, whatever their order. */
+    private boolean haveOrderedBounds(Source source) {
+        Store store = Store.at(root, false);
+        return !Parallel.map(
+                        source.files(),
+                        store.parallelism(),
+                        file -> Failures.reading(file.path(), () -> {
+                            Store.Entry entry =
+                                    store.find(file.path()).orElseThrow(() -> new Failures.Changed("it was deleted"));
+                            try (OpenFile open = store.open(entry)) {
+                                return Footer.parse(Footer.bytesOf(open), Integer.MAX_VALUE)
+                                        .ordersAllBounds();
+                            }
+                        }))
+                .contains(false);
     }
 
     private String copyOf(Source source) {

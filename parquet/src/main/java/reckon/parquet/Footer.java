@@ -64,6 +64,13 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
             long end,
             HeaderChecksums headers) {}
 
+    /** Whether a reader that does not ask for the order of bounds is right all the same. All row groups must be there. */
+    public boolean ordersAllBounds() {
+        return groups.stream()
+                .allMatch(
+                        group -> group.ordered().cardinality() == group.chunks().size());
+    }
+
     /** The end of the file, from the footer's first byte. */
     public static byte[] bytesOf(RandomAccess file) {
         return new Trailer(file).footer();

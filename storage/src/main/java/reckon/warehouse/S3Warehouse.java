@@ -117,9 +117,23 @@ final class S3Warehouse implements Warehouse {
                 RunProfile.UNRECORDED,
                 Retention.RETIRED);
         S3Address address = layout.manifest(run.key());
-        if (objects.isFree(address)) {
+        if (objects.isFree(address) && honoursIfMatch()) {
             var _ = store.create(address, Manifest.marker(none).bytes());
         }
+    }
+
+    /**
+     * Only that condition decides between a manifest and a marker that both replace a placeholder. Without it, a late
+     * manifest could show numbers that the marker has given back, so such a store's places stay free.
+     */
+    private boolean honoursIfMatch() {
+        S3Address probe = layout.records().resolve(PROBES_FOLDER).resolve(anyProbe());
+        var _ = objects.create(probe, new byte[1]);
+        return !store.replace(probe, '"' + "0".repeat(32) + '"', new byte[1]);
+    }
+
+    private static String anyProbe() {
+        return Integer.toString(ThreadLocalRandom.current().nextInt(PROBES));
     }
 
     /** Its version. The first look gets past a locked manifest, and the second shows that the version is the placeholder's. */
@@ -366,7 +380,7 @@ final class S3Warehouse implements Warehouse {
     @Override
     public void checkWritable() {
         Records probes = records().within(PROBES_FOLDER);
-        String name = Integer.toString(ThreadLocalRandom.current().nextInt(PROBES));
+        String name = anyProbe();
         // The answer that it exists shows the permission too, and that the store looks at the condition.
         boolean wasFree = probes.create(name, new byte[1]);
         if (wasFree && probes.create(name, new byte[1])) {

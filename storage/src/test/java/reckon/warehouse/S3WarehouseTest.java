@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -282,6 +285,34 @@ class S3WarehouseTest extends WarehouseContract {
         assertThat(warehouse().bar(run.receipt())).isTrue();
         assertThat(warehouse().isBarred(run.receipt())).isTrue();
         assertThatThrownBy(() -> warehouse().publish(run)).hasMessageContaining("given up");
+    }
+
+    /** A run that is barred gives its numbers to the next. */
+    @Test
+    @Timeout(60)
+    void lateManifestLeavesTheMarkerThoughTheStoreIgnoresIfMatch() throws Exception {
+        Publication run = stageRun("run-1", "night");
+        AtomicBoolean holds = new AtomicBoolean();
+        CountDownLatch held = new CountDownLatch(1);
+        try (FaultyProxy proxy = new FaultyProxy("127.0.0.1", server.endpoint(), (_, line) -> {
+            if (line.startsWith("PUT") && line.contains(Manifest.FILE_NAME) && holds.getAndSet(false)) {
+                held.countDown();
+                return Fault.HOLD_WITHOUT_IF_MATCH;
+            }
+            return Fault.DROP_IF_MATCH;
+        })) {
+            Warehouse careless = withoutKeysThrough(proxy);
+            careless.holdPlace(run.receipt());
+            holds.set(true);
+            var late = CompletableFuture.supplyAsync(() -> careless.publish(run), Thread.ofVirtual()::start);
+            held.await();
+            assertThat(careless.bar(run.receipt())).isTrue();
+            proxy.release();
+
+            assertThatThrownBy(late::join).hasMessageContaining("given up");
+        }
+        assertThat(warehouse().isBarred(run.receipt())).isTrue();
+        assertThat(warehouse().receipts()).isEmpty();
     }
 
     @Test

@@ -387,9 +387,9 @@ public final class S3Store {
         return putIf(object, bytes, request -> request.ifNoneMatch("*"));
     }
 
-    /** Does nothing unless the object still has that version. */
-    public void replace(S3Address object, String version, byte[] bytes) {
-        var _ = putIf(object, bytes, request -> request.ifMatch(version));
+    /** Returns false, and does nothing, unless the object still has that version. */
+    public boolean replace(S3Address object, String version, byte[] bytes) {
+        return putIf(object, bytes, request -> request.ifMatch(version));
     }
 
     private boolean putIf(S3Address object, byte[] bytes, Consumer<PutObjectRequest.Builder> condition) {

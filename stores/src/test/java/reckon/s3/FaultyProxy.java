@@ -42,6 +42,9 @@ public final class FaultyProxy implements AutoCloseable {
         DENY,
         /** As a store that applies conditions only to reads. */
         DROP_CONDITION,
+        /** Holds a write as a store would that honours only If-None-Match. */
+        HOLD_WITHOUT_IF_MATCH,
+        DROP_IF_MATCH,
         /** Takes the whole request, and passes it on only at the next release, or when the proxy is closed. */
         HOLD
     }
@@ -119,7 +122,7 @@ public final class FaultyProxy implements AutoCloseable {
             }
             Matcher length = LENGTH.matcher(head);
             byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
-            if (fault == Fault.HOLD) {
+            if (fault == Fault.HOLD || fault == Fault.HOLD_WITHOUT_IF_MATCH) {
                 released.await();
             }
             if (fault == Fault.FLIP_REQUEST && body.length > 0) {
@@ -130,14 +133,25 @@ public final class FaultyProxy implements AutoCloseable {
                 case NO_ROUTE -> NO_PAGE.getBytes(ISO_8859_1);
                 case DENY -> DENIED.getBytes(ISO_8859_1);
                 case DROP_CONDITION -> forward(head.replaceAll("(?im)^if-(none-)?match:.*\r\n", ""), body, fault);
+                case DROP_IF_MATCH, HOLD_WITHOUT_IF_MATCH ->
+                    forward(head.replaceAll("(?im)^if-match:.*\r\n", ""), body, fault);
                 default -> forward(head, body, fault);
             };
             int sent = switch (fault) {
                 case LOSE_ANSWER -> 0;
                 case CUT_ANSWER -> answer.length - 20;
                 case CUT_HEADERS -> new String(answer, ISO_8859_1).indexOf('\n') + 1;
-                case NONE, NO_ROUTE, DENY, DROP_CONDITION, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD ->
-                    answer.length;
+                case NONE,
+                        NO_ROUTE,
+                        DENY,
+                        DROP_CONDITION,
+                        DROP_IF_MATCH,
+                        HOLD_WITHOUT_IF_MATCH,
+                        THROTTLE,
+                        SILENCE,
+                        CUT_REQUEST,
+                        FLIP_REQUEST,
+                        HOLD -> answer.length;
             };
             client.getOutputStream().write(answer, 0, sent);
         } catch (IOException | InterruptedException e) {

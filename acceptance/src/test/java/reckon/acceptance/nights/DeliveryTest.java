@@ -84,6 +84,19 @@ class DeliveryTest {
     }
 
     @Test
+    void aChecksumWithoutItsFileRefusesANewKeyButNoRepeat() throws IOException {
+        Path orders = Files.createDirectories(office.input.resolve("orders"));
+        Files.writeString(orders.resolve("a.csv"), "id\n6\n");
+        office.run("first", COUNT).expect(0);
+        Files.writeString(orders.resolve("b.csv.sha256"), DigestUtils.sha256Hex("id\n7\n"));
+
+        office.run("first", COUNT).expect(0);
+        assertThat(office.run("second", COUNT).expect(1).err()).contains("orders/b.csv is missing");
+        Files.writeString(orders.resolve("b.csv"), "id\n7\n");
+        assertThat(office.refusal("first", COUNT)).contains("orders/b.csv");
+    }
+
+    @Test
     void anIndexOnIdsRefusesAShortCopyAndATotalThatLooksLikeARecord() throws IOException {
         String sql = """
                 CREATE TABLE billed AS FROM read_csv('orders/*.csv', types = {id: 'BIGINT'});

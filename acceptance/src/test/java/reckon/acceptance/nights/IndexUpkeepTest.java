@@ -577,6 +577,7 @@ class IndexUpkeepTest {
             strings = {
                 "FROM (SELECT to_timestamp(id) AS id, true AS kept FROM 'in.parquet' UNION ALL SELECT now(), false) WHERE kept",
                 "SELECT id FROM 'in.parquet' WHERE to_timestamp(id) < now() LIMIT 100%",
+                "WITH RECURSIVE r(id) AS (SELECT 1 UNION SELECT id + 1 FROM r WHERE id < 3 AND to_timestamp(id) < now()) FROM r",
                 "SELECT s.id FROM (SELECT unnest([{'id': id, 'tag': uuid()}]) AS s FROM 'in.parquet')"
             })
     void aSoundKeyIsRefusedInOneColumnWithAnUnsteadyValue(String query) {
@@ -584,6 +585,17 @@ class IndexUpkeepTest {
         ExpectedToFail.because(
                 "origins are followed by column, and not by row or field",
                 () -> assertThat(run.path("error").asString("")).doesNotContain("is computed from"));
+    }
+
+    @Test
+    void aMacrosDefaultMayFilterByTheInstant() {
+        String sql = "CREATE MACRO is_due(id, as_of := %s) AS to_timestamp(id) < as_of;"
+                + "CREATE TABLE $own_billed AS SELECT id FROM 'in.parquet' WHERE is_due(id%s);" + INDEX;
+        var run = office.submit("first", sql.formatted("now()", ""), "dry_run", true);
+        office.publish("second", sql.formatted("NULL", ", as_of := now()"));
+        ExpectedToFail.because(
+                "a default is a constant, which keeps no mark of the instant",
+                () -> assertThat(run.path("error").asString("")).doesNotContain("the instant of the run"));
     }
 
     @Test

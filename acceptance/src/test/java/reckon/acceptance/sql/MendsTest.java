@@ -2,6 +2,7 @@ package reckon.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -278,6 +280,19 @@ class MendsTest {
         assertThat(rows(engine.check(pipeline("", advised), InProcess.OPTIONS))).isEqualTo("1,3");
         String unequal = query.formatted("[INTERVAL 1 MONTH][id]", "[INTERVAL 31 DAY][id]");
         assertThat(rows(engine.check(pipeline("", unequal), InProcess.OPTIONS))).isEqualTo("1,4");
+    }
+
+    @Test
+    void anAggregateOfANestedIntervalMayBeUsedTwice() {
+        String sales = "(SELECT id, DATE '2027-01-31' + id AS d FROM sales WHERE id = 1)";
+        String latest = "day(max(d + [INTERVAL 1 MONTH][id]))";
+        String once = "FROM (SELECT %s AS n FROM %s) WHERE n > 0".formatted(latest, sales);
+        assertThat(rows(engine.check(pipeline("", once), InProcess.OPTIONS))).isEqualTo("1");
+        String twice = "SELECT %1$s FROM %2$s HAVING %1$s > 0".formatted(latest, sales);
+        Throwable refusal = catchThrowable(() -> engine.plan(pipeline("", twice), InProcess.OPTIONS));
+        ExpectedToFail.because(
+                "its plan is that of two aggregates which DuckDB has merged",
+                () -> assertThat(refusal).isNull());
     }
 
     @Test

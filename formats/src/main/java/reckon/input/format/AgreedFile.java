@@ -59,7 +59,7 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
 
     /** Throws the failure of a wanted file, unless only one copy is out of reach and another is not. */
     public static void requireReadable(
-            List<AgreedFile> files, List<Survey> surveys, List<String> machines, Predicate<String> wanted) {
+            List<AgreedFile> files, List<Survey> surveys, List<String> machines, Predicate<Unreadable> wanted) {
         if (surveys.stream().allMatch(survey -> survey.unreadable().isEmpty())) {
             return;
         }
@@ -69,7 +69,7 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
                 ReckonException failure = copy.on(machines.isEmpty() ? "" : machines.get(site));
                 boolean hasStandIn = copy.ofThisCopy()
                         && (copy.path().isEmpty() ? !files.isEmpty() : readable.contains(copy.path()));
-                if (!hasStandIn && (copy.path().isEmpty() || wanted.test(copy.path()))) {
+                if (!hasStandIn && (copy.path().isEmpty() || wanted.test(copy))) {
                     throw failure;
                 }
                 LoggerFactory.getLogger(AgreedFile.class).warn("A file is passed over. {}", failure.getMessage());

@@ -159,14 +159,16 @@ public final class RunInput {
         List<String> holders = isOnMachines(spec) ? List.copyOf(bySite.keySet()) : List.of();
         List<Survey> surveys = List.copyOf(bySite.values());
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
-        // A path that is none of the source's shows an incomplete delivery. A run that exists must have its repeat
-        // answered.
+        // An absent file, or a path that is none of the source's, shows an incomplete delivery. A run that exists must
+        // have its repeat answered.
         List<Glob> globs = Glob.allOf(spec);
         AgreedFile.requireReadable(
                 found,
                 surveys,
                 holders,
-                path -> globs.stream().anyMatch(glob -> glob.matches(path)) ? needed.test(path) : !runExists());
+                copy -> globs.stream().anyMatch(glob -> glob.matches(copy.path()))
+                        ? needed.test(copy.path()) && !(copy.isAbsent() && runExists())
+                        : !runExists());
         admitted.ifPresent(first -> first.requireUnchangedIn(found, RunListing.searchedBy(request)));
         listing.add(request, found);
         requireMatches(globs, found);

@@ -169,6 +169,7 @@ class IncompleteDeliveryTest extends InputFixture {
         put("in/_north.csv", ROWS);
         put("in/_temporary/0/part-1.csv", ROWS);
         put("in/a.csv.sha256", SHA);
+        put("in/b.csv.sha256", SHA);
         ofEarlierRun = List.of("in/a.csv");
         assertThat(read("in/*.csv")).containsExactly("in/a.csv");
     }

@@ -1,6 +1,8 @@
 package reckon.sql.cast;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +33,8 @@ import tools.jackson.databind.JsonNode;
  */
 public final class ComparedTexts {
     private static final String PARAMETER = "compared text";
+
+    private static final String GUESSED = "BIGINT|HUGEINT";
 
     private static final Pattern SEARCHES = Pattern.compile(
             "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");
@@ -72,7 +76,8 @@ public final class ComparedTexts {
         JsonNode tree = session.syntaxTree(query, 0);
         mark(plan, tree);
         if (guessesIntegers.getAsBoolean()) {
-            Nodes.all(plan).forEach(ComparedTexts::refuseBareCode);
+            Set<JsonNode> safe = besideNoGuess(plan);
+            Nodes.all(plan).stream().filter(node -> !safe.contains(node)).forEach(ComparedTexts::refuseBareCode);
         }
         FoldedComparisons.in(session, tree, explicit.macros()).forEach(this::checkConstant);
     }
@@ -122,15 +127,31 @@ public final class ComparedTexts {
                         && !CutConstants.isOfBareString(side))
                 .toList();
         if (!casts.isEmpty()) {
+            Set<JsonNode> safe = besideNoGuess(plan);
             casts.stream()
                     .filter(explicit.in(tree).negate())
-                    .forEach(cast -> MarkedCasts.mark(cast, mayBeGuessed(cast) && guessesIntegers.getAsBoolean()));
+                    .forEach(cast -> MarkedCasts.mark(
+                            cast, mayBeGuessed(cast) && !safe.contains(cast) && guessesIntegers.getAsBoolean()));
         }
     }
 
     /** A guess has one of these types, and a number such as the one in {@code month = 1} has not. */
     private static boolean mayBeGuessed(JsonNode cast) {
-        return Nodes.text(Types.declared(cast), "id").matches("BIGINT|HUGEINT");
+        return Nodes.text(Types.declared(cast), "id").matches(GUESSED);
+    }
+
+    /** The sides of the comparisons that read no column with such a type in it, as {@code month(day) = '01'} does not. */
+    private static Set<JsonNode> besideNoGuess(JsonNode plan) {
+        Set<JsonNode> safe = Collections.newSetFromMap(new IdentityHashMap<>());
+        Nodes.all(plan).stream()
+                .map(ComparedTexts::sides)
+                .filter(sides -> sides.stream()
+                        .flatMap(side -> Nodes.all(side).stream())
+                        .filter(part -> Nodes.type(part).endsWith("_REF"))
+                        .flatMap(column -> Types.idsIn(column).stream())
+                        .noneMatch(type -> type.matches(GUESSED)))
+                .forEach(safe::addAll);
+        return safe;
     }
 
     private static void refuseBareCode(JsonNode node) {

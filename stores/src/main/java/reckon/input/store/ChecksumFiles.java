@@ -100,7 +100,8 @@ final class ChecksumFiles {
                             "%s is missing, though %s is there. Wait for the file, or delete its checksum."
                                     .formatted(file, path),
                             true,
-                            false)));
+                            false,
+                            true)));
         }
     }
 

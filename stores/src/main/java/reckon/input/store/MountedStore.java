@@ -50,7 +50,8 @@ final class MountedStore implements Store {
                                     other.kind(),
                                     other.message(),
                                     other.ofThisCopy(),
-                                    other.refused())))
+                                    other.refused(),
+                                    other.isAbsent())))
                     .forEach(entry -> found.add(outside(name, entry)));
         }
         found.sort(Comparator.comparing(Entry::path));

@@ -18,8 +18,14 @@ import reckon.plan.ReckonException;
  * @param path empty if it is not even known which files are there
  * @param ofThisCopy whether the cause is its disk or its permissions, so that another machine's copy may serve
  * @param refused whether it is a {@link StoreRefusal}
+ * @param isAbsent whether only its checksum is there
  */
-public record Unreadable(String path, ReckonException.Kind kind, String message, boolean ofThisCopy, boolean refused) {
+public record Unreadable(
+        String path, ReckonException.Kind kind, String message, boolean ofThisCopy, boolean refused, boolean isAbsent) {
+    public Unreadable(String path, ReckonException.Kind kind, String message, boolean ofThisCopy, boolean refused) {
+        this(path, kind, message, ofThisCopy, refused, false);
+    }
+
     /** A failure that may pass, and is not that of a disk, is thrown. */
     public static <T> Optional<T> unless(String path, Supplier<T> reading, Consumer<Unreadable> onFailure) {
         try {
