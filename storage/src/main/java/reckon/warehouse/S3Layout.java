@@ -15,6 +15,12 @@ record S3Layout(S3Address warehouse) {
                     "A warehouse keeps its files beside itself, so it needs a prefix, such as "
                             + warehouse.resolve("warehouse"));
         }
+        if (warehouse.bucket().endsWith("--x-s3")) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "A warehouse cannot lie in the directory bucket " + warehouse.bucket()
+                            + ", which lists in no order and checks no MD5. Use a general purpose bucket.");
+        }
         return new S3Layout(warehouse);
     }
 

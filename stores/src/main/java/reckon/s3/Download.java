@@ -18,11 +18,18 @@ public final class Download implements AutoCloseable {
     /** The JDK takes no more from a socket at once. */
     public static final int SEGMENT_BYTES = 128 << 10;
 
+    private static final int HEADWAY_BYTES = 1 << 20;
+
     private static final Deque<SoftReference<byte[]>> SPARE = new ConcurrentLinkedDeque<>();
 
     private final List<byte[]> segments = new ArrayList<>();
 
     Download(InputStream body, int length) throws IOException {
+        this(body, length, () -> {});
+    }
+
+    /** @param onHeadway is told of each whole mebibyte */
+    Download(InputStream body, int length, Runnable onHeadway) throws IOException {
         for (int left = length; left > 0; left -= SEGMENT_BYTES) {
             byte[] segment = emptySegment();
             int wanted = Math.min(left, SEGMENT_BYTES);
@@ -30,6 +37,9 @@ public final class Download implements AutoCloseable {
                 throw new EOFException("the answer broke off");
             }
             segments.add(segment);
+            if (wanted == SEGMENT_BYTES && segments.size() % (HEADWAY_BYTES / SEGMENT_BYTES) == 0) {
+                onHeadway.run();
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 package reckon.s3;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
@@ -11,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -65,7 +68,7 @@ final class Gateways {
     private final Semaphore repeatedReads = new Semaphore(MOST_REPEATED_READS);
     private final UsualTime usualSmall = new UsualTime(PATIENCE, PATIENCE);
     private final UsualTime usualFirstByte = new UsualTime(PATIENCE, PATIENCE_FOR_FIRST_BYTE);
-    private final UsualTime usualBody = new UsualTime(PATIENCE, PATIENCE);
+    private final UsualTime usualMebibyte = new UsualTime(PATIENCE, PATIENCE);
     private final S3Settings settings;
     private final S3Credentials credentials;
     private final SdkHttpClient http;
@@ -120,19 +123,27 @@ final class Gateways {
             S3Client client = gateway.client();
             long startNanos = System.nanoTime();
             return gateway.quick.read(read, client, bySdk, body -> {
-                long firstByteNanos = System.nanoTime();
-                usualFirstByte.add(firstByteNanos - startNanos);
-                race.beginAnswer(usualBody.patienceNanos());
-                Download bytes = new Download(body, read.length());
-                if (read.length() > Download.SEGMENT_BYTES) {
-                    usualBody.add(System.nanoTime() - firstByteNanos);
-                }
+                usualFirstByte.add(System.nanoTime() - startNanos);
+                Download bytes = receive(body, read.length(), race);
                 // Any gateway has a late answer now and then, and avoiding each for that would leave none.
                 if (System.nanoTime() - startNanos < PATIENCE.toNanos()) {
                     gateway.trust();
                 }
                 return bytes;
             });
+        });
+    }
+
+    /** A body is judged by each mebibyte, since on a full link a large one rightly takes many times as long as the usual one. */
+    private Download receive(InputStream body, int length, Race race) throws IOException {
+        race.beginAnswer();
+        race.allow(usualMebibyte.patienceNanos());
+        AtomicLong lastNanos = new AtomicLong(System.nanoTime());
+        return new Download(body, length, () -> {
+            long now = System.nanoTime();
+            usualMebibyte.add(now - lastNanos.getAndSet(now));
+            race.requireUnderWay();
+            race.allow(usualMebibyte.patienceNanos());
         });
     }
 
@@ -174,7 +185,8 @@ final class Gateways {
                 if (!isFromTheStore(e)) {
                     gateway.shun();
                 }
-                boolean mayLackProvider = e.statusCode() == FORBIDDEN && credentials.isAnonymous() && attempt == 1;
+                boolean mayLackProvider = e.statusCode() == FORBIDDEN
+                        && (attempt == 1 ? credentials.isAnonymous() : credentials.mayFindRole());
                 if (hasExpired(e) || mayLackProvider) {
                     credentials.searchAgain();
                 }
@@ -185,9 +197,14 @@ final class Gateways {
                 if (Thread.currentThread().isInterrupted()) {
                     throw failure(Kind.TRANSIENT, what, e);
                 }
-                gateway.shun();
+                Optional<S3Credentials.NoKeys> noKeys = S3Credentials.NoKeys.in(e);
+                if (noKeys.isEmpty()) {
+                    gateway.shun();
+                } else if (noKeys.get().isRefusal()) {
+                    throw failure(Kind.DATA, what, e);
+                }
                 if (attempt == MAX_ATTEMPTS) {
-                    throw failure(isOfTheNetwork(e) ? Kind.UNREACHABLE : Kind.TRANSIENT, what, e);
+                    throw failure(noKeys.isPresent() || isOfTheNetwork(e) ? Kind.UNREACHABLE : Kind.TRANSIENT, what, e);
                 }
             }
             backOff(attempt, what);

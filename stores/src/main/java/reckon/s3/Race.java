@@ -26,7 +26,7 @@ final class Race {
     /** Under way at once. A further one takes the place of the oldest. */
     private static final int MOST_REPEATS = 2;
 
-    private static final long LOOK_MILLIS = 20;
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final long patienceNanos;
     private final BooleanSupplier takeLeave;
@@ -73,21 +73,32 @@ final class Race {
     }
 
     /** Called by a copy that has its first byte. Those that have none are given up, so that the bytes come only once. */
-    synchronized void beginAnswer(long allowedNanos) {
+    synchronized void beginAnswer() {
+        requireUnderWay();
+        answering.add(Thread.currentThread());
+        underWay.stream().filter(copy -> !answering.contains(copy)).forEach(this::breakOff);
+    }
+
+    /** It is not late for so long. */
+    void allow(long nanos) {
+        headwayNanos = clockNanos.getAsLong() + nanos - patienceNanos;
+    }
+
+    /** Ends a copy that has lost. */
+    void requireUnderWay() {
         if (!underWay.contains(Thread.currentThread())) {
             throw new CancellationException("the race is over");
         }
-        answering.add(Thread.currentThread());
-        underWay.stream().filter(copy -> !answering.contains(copy)).forEach(this::breakOff);
-        headwayNanos = clockNanos.getAsLong() + allowedNanos - patienceNanos;
     }
 
     /** Called by a copy around each of its tries. One that is backing off from an error is not late. */
     void setWaitingForStore(boolean waiting) {
-        if (waiting && !underWay.contains(Thread.currentThread())) {
-            throw new CancellationException("the race is over");
+        if (waiting) {
+            requireUnderWay();
         }
-        madeHeadway();
+        if (underWay.contains(Thread.currentThread())) {
+            madeHeadway();
+        }
         var _ = waiting ? waitingForStore.add(Thread.currentThread()) : waitingForStore.remove(Thread.currentThread());
     }
 
@@ -102,7 +113,8 @@ final class Race {
             start(copy, 0, answer);
             for (int begun = 1; ; ) {
                 try {
-                    return answer.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                    long leftNanos = headwayNanos + patienceNanos - clockNanos.getAsLong();
+                    return answer.get(Math.max(LOOK_NANOS, Math.min(leftNanos, patienceNanos)), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException e) {
                     if (!isLate(begun)) {
                         continue;

@@ -20,6 +20,7 @@ import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -153,11 +154,11 @@ public final class S3Store {
         return objectsOf(folder.bucket(), ask(folder, request));
     }
 
-    /** Whether the store refused this process's credentials, which says nothing of another machine's. */
+    /** Whether the store or the source of keys refused this process, which says nothing of another machine's. */
     public static boolean isForbidden(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(cause ->
-                        cause instanceof S3Exception refusal && refusal.statusCode() == HttpStatusCode.FORBIDDEN);
+                .anyMatch(cause -> cause instanceof SdkServiceException refusal
+                        && refusal.statusCode() == HttpStatusCode.FORBIDDEN);
     }
 
     /** Whether the store answered with an error, which says nothing of an object's bytes. */

@@ -18,7 +18,7 @@ final class Throttle {
     /** So that one request which hangs does not hold up all others. */
     private static final int LEAST = 4;
 
-    /** It is lifted once it exceeds the requests under way by so many. */
+    /** It is lifted once it exceeds by so many the most requests that were under way. */
     private static final int SLACK = 64;
 
     interface Turn {
@@ -29,6 +29,7 @@ final class Throttle {
     private final Condition hasRoom = lock.newCondition();
     private @Nullable String prefix;
     private double limit;
+    private int most;
     private int all;
     /** Those of them that began under the prefix. */
     private int limited;
@@ -41,6 +42,7 @@ final class Throttle {
             }
             boolean isLimited = covers(path);
             all++;
+            most = prefix == null ? all : Math.max(most, all);
             limited += isLimited ? 1 : 0;
             return isThrottled -> end(path, isLimited, isThrottled);
         } finally {
@@ -68,7 +70,7 @@ final class Throttle {
             }
             all--;
             limited -= wasLimited ? 1 : 0;
-            if (limit > all + SLACK) {
+            if (limit > most + SLACK) {
                 prefix = null;
                 hasRoom.signalAll();
             }

@@ -16,6 +16,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.atomic.AtomicBoolean;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import reckon.s3.MockStore.Answer;
 
 class S3CredentialsTest {
@@ -78,6 +81,52 @@ class S3CredentialsTest {
             store.put(OBJECT, new byte[1]);
         }
         assertThat(tokensSeen).startsWith("none").endsWith("late");
+    }
+
+    @Test
+    void aSourceThatIsAwayIsWaitedForAndNoRequestIsAnonymous() throws IOException {
+        AtomicInteger asked = new AtomicInteger();
+        // The SDK's provider tries six times by itself.
+        try (MockStore provider =
+                new MockStore(_ -> asked.incrementAndGet() <= 7 ? new Answer(503, "{}") : session("back", 3_600))) {
+            System.setProperty(CONTAINER, provider.endpoint().toString());
+            store.put(OBJECT, new byte[1]);
+        }
+        assertThat(tokensSeen).containsExactly("back");
+    }
+
+    @Test
+    void aSourceThatRefusesIsNamedAtOnce() throws IOException {
+        try (MockStore provider = new MockStore(_ -> new Answer(403, "{}"))) {
+            System.setProperty(CONTAINER, provider.endpoint().toString());
+            assertThatThrownBy(() -> store.put(OBJECT, new byte[1]))
+                    .hasMessageContaining("the container's role gave no keys")
+                    .matches(S3Store::isForbidden);
+        }
+        assertThat(tokensSeen).isEmpty();
+    }
+
+    @Test
+    void aMachineThatHasShownItsRoleNeverBecomesAnonymous() {
+        AtomicBoolean isAway = new AtomicBoolean(true);
+        S3Credentials credentials = new S3Credentials(
+                new S3Settings(List.of(server.endpoint()), "us-east-1", "", "", "", true, S3Settings.DEFAULT_TIMEOUT),
+                () -> () -> {
+                    if (isAway.get()) {
+                        throw SdkClientException.create("no answer");
+                    }
+                    return AwsBasicCredentials.create("role", "secret");
+                });
+        assertThat(credentials.resolveCredentials().accessKeyId()).isNull();
+        assertThat(credentials.mayFindRole()).isTrue();
+
+        isAway.set(false);
+        credentials.searchAgain();
+        assertThat(credentials.resolveCredentials().accessKeyId()).isEqualTo("role");
+
+        isAway.set(true);
+        credentials.searchAgain();
+        assertThatThrownBy(credentials::resolveCredentials).hasMessageContaining("the machine's role gave no keys");
     }
 
     @Test
