@@ -20,12 +20,20 @@ public final class Parallel {
 
     /** The results in the items' order. Of several failures, the first item's is thrown, whichever came first. */
     public static <T, R> List<R> map(List<T> items, int threads, Function<T, R> call) {
+        return map(items, threads, Thread.ofPlatform().daemon(), call);
+    }
+
+    /** For calls that mostly wait for the network. Waking a platform thread costs as much as a small request does. */
+    public static <T, R> List<R> mapRequests(List<T> items, int threads, Function<T, R> call) {
+        return map(items, threads, Thread.ofVirtual(), call);
+    }
+
+    private static <T, R> List<R> map(List<T> items, int threads, Thread.Builder kind, Function<T, R> call) {
         if (items.size() <= 1) {
             return items.stream().map(call).toList();
         }
         ExecutorService pool = Executors.newFixedThreadPool(
-                Math.min(threads, items.size()),
-                Thread.ofPlatform().name("input-", 0).daemon().factory());
+                Math.min(threads, items.size()), kind.name("input-", 0).factory());
         List<Future<R>> futures = new ArrayList<>();
         try {
             for (T item : items) {

@@ -24,8 +24,8 @@ import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 class WideListingTest {
-    private static final List<String> WORDS =
-            List.of("kiel", "kiel-nord", "kiel.alt", "k", "K", "0", "09", "9", "9~", "9~x", ":", "z", "{", "ü", "_", "a=1");
+    private static final List<String> WORDS = List.of(
+            "kiel", "kiel-nord", "kiel.alt", "k", "K", "0", "09", "9", "9~", "9~x", ":", "z", "{", "ü", "_", "a=1");
 
     private final Queue<WideListing.Request> requests = new ConcurrentLinkedQueue<>();
 
@@ -43,7 +43,8 @@ class WideListingTest {
         assertThat(requests)
                 .filteredOn(request -> request.after() != null)
                 .isNotEmpty()
-                .allMatch(request -> request.after().indexOf('/', request.prefix().length()) < 0);
+                .allMatch(
+                        request -> request.after().indexOf('/', request.prefix().length()) < 0);
     }
 
     /** A model once hid a fault of MinIO's, so this asks a real one, with short pages. */
@@ -94,7 +95,9 @@ class WideListingTest {
             int start = request.token() == null ? 0 : Integer.parseInt(request.token());
             int end = Math.min(start + 30, keys.size());
             return new Page(
-                    keys.subList(start, end).stream().map(WideListingTest::object).toList(),
+                    keys.subList(start, end).stream()
+                            .map(WideListingTest::object)
+                            .toList(),
                     List.of(),
                     end < keys.size() ? Integer.toString(end) : null);
         };
@@ -105,14 +108,19 @@ class WideListingTest {
     @Test
     void aDirectoryBucketIsListedFromTheLastSlash() throws IOException {
         String contents = "<Contents><Key>night/%s</Key><Size>1</Size><ETag>1</ETag></Contents>";
-        try (MockStore mock = new MockStore(exchange -> exchange.getRequestURI().getQuery().endsWith("prefix=night/")
-                ? new Answer(
-                        200,
-                        "<ListBucketResult><IsTruncated>false</IsTruncated>" + contents.formatted("rates/a")
-                                + contents.formatted("events/a") + "</ListBucketResult>")
-                : Answer.error(400, "InvalidRequest"))) {
+        try (MockStore mock =
+                new MockStore(exchange -> exchange.getRequestURI().getQuery().endsWith("prefix=night/")
+                        ? new Answer(
+                                200,
+                                "<ListBucketResult><IsTruncated>false</IsTruncated>" + contents.formatted("rates/a")
+                                        + contents.formatted("events/a") + "</ListBucketResult>")
+                        : Answer.error(400, "InvalidRequest"))) {
             List<String> found = new ArrayList<>();
-            new S3Store(mock.settings()).forEach("bucket", "night/events", it -> found.add(it.address().key()));
+            new S3Store(mock.settings())
+                    .forEach(
+                            "bucket",
+                            "night/events",
+                            it -> found.add(it.address().key()));
             assertThat(found).containsExactly("night/events/a");
         }
     }
@@ -148,7 +156,9 @@ class WideListingTest {
                 .takeWhile(key -> key.startsWith(request.prefix()))
                 .filter(key -> after == null || key.compareTo(after) > 0)
                 .map(key -> {
-                    int slash = request.isShallow() ? key.indexOf('/', request.prefix().length()) : -1;
+                    int slash = request.isShallow()
+                            ? key.indexOf('/', request.prefix().length())
+                            : -1;
                     return slash < 0 ? key : key.substring(0, slash + 1);
                 })
                 .distinct()
@@ -156,7 +166,10 @@ class WideListingTest {
                 .toList();
         List<String> page = rest.subList(0, Math.min(pageKeys, rest.size()));
         return new Page(
-                page.stream().filter(key -> !key.endsWith("/")).map(WideListingTest::object).toList(),
+                page.stream()
+                        .filter(key -> !key.endsWith("/"))
+                        .map(WideListingTest::object)
+                        .toList(),
                 page.stream().filter(key -> key.endsWith("/")).toList(),
                 rest.size() > pageKeys ? page.getLast() : null);
     }

@@ -17,6 +17,9 @@ import reckon.plan.Format;
 
 /** Parquet, whose pieces are row groups. */
 public final class ParquetFormat implements FileFormat {
+    /** Their footer nearly always fits the first read of a {@link Trailer}. */
+    private static final int CHUNKS_OF_A_SHORT_FOOTER = 80;
+
     @Override
     public Format format() {
         return Format.PARQUET;
@@ -39,6 +42,9 @@ public final class ParquetFormat implements FileFormat {
 
     @Override
     public Pieces open(Pin pin, OpenFile file) {
+        if ((long) pin.file().pieces() * pin.layout().fields().size() <= CHUNKS_OF_A_SHORT_FOOTER) {
+            file.readEndAlone();
+        }
         return new ParquetPieces(pin, file);
     }
 

@@ -2,6 +2,7 @@ package reckon.input.parquet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import reckon.columns.RowFilter;
 import reckon.columns.Scratch;
 import reckon.columns.Vector;
@@ -13,6 +14,7 @@ import reckon.parquet.ColumnReader;
 import reckon.parquet.Footer.RowGroup;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Workspace;
+import reckon.plan.Lists;
 
 /** Rows that our own Parquet reader decodes, while the store fetches the next row group. */
 public final class ParquetRows implements FileRows {
@@ -36,6 +38,17 @@ public final class ParquetRows implements FileRows {
 
     public ParquetRows(
             OpenFile file, List<RowGroup> groups, List<ParquetColumn> columns, PieceTest test, Workspace workspace) {
+        this(file, groups, columns, test, workspace, UnaryOperator.identity());
+    }
+
+    /** @param likely the part of a column's chunk that is worth fetching ahead */
+    ParquetRows(
+            OpenFile file,
+            List<RowGroup> groups,
+            List<ParquetColumn> columns,
+            PieceTest test,
+            Workspace workspace,
+            UnaryOperator<ByteRange> likely) {
         this.file = file;
         long start = 0;
         for (RowGroup group : groups) {
@@ -49,7 +62,9 @@ public final class ParquetRows implements FileRows {
         }
         this.columns = columns;
         this.workspace = workspace;
-        file.foresee(this.groups.stream().map(group -> rangesOf(group, columns)).toList());
+        file.foresee(this.groups.stream()
+                .map(group -> Lists.map(rangesOf(group, columns), likely))
+                .toList());
         expect(0);
     }
 

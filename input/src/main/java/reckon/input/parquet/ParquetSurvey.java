@@ -144,7 +144,7 @@ public final class ParquetSurvey {
     private Trailer trailerOf(OpenFile file) {
         int longest = longestFooterBytes.get();
         if (longest > 0) {
-            file.readSparingly();
+            file.readEndAlone();
         }
         Trailer trailer = longest > 0
                 ? new Trailer(file, Math.min(longest + longest / 4, MOST_GUESSED_BYTES))

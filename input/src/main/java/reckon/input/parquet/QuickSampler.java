@@ -17,6 +17,7 @@ import reckon.input.format.SampleRequest;
 import reckon.input.format.Sampler;
 import reckon.input.format.StoredColumn;
 import reckon.input.store.OpenFile;
+import reckon.parquet.ByteRange;
 import reckon.parquet.Footer;
 import reckon.parquet.MalformedParquetException;
 import reckon.parquet.ParquetColumn;
@@ -37,6 +38,9 @@ public final class QuickSampler {
     /** The unpacked bytes of the row groups that the process is sampling. */
     private static final Semaphore BYTES = new Semaphore(MOST_BYTES, true);
 
+    /** A dictionary and a page, as most writers limit them. A longer one takes a request of its own. */
+    private static final int FIRST_PAGES_BYTES = 2 << 20;
+
     private QuickSampler() {}
 
     /** Empty if the request is one for a {@link Sampler}, which also has the say on rows that cannot be read. */
@@ -50,6 +54,10 @@ public final class QuickSampler {
             LOG.debug("No quick sample of {}", request.pin().file().path(), e);
             return Optional.empty();
         }
+    }
+
+    private static ByteRange startOf(ByteRange chunk) {
+        return new ByteRange(chunk.start(), Math.min(chunk.end(), chunk.start() + FIRST_PAGES_BYTES));
     }
 
     private static boolean isAllStored(SampleRequest request) {
@@ -79,7 +87,9 @@ public final class QuickSampler {
         BYTES.acquireUninterruptibly((int) bytes);
         Workspace workspace = Workspace.acquire();
         try {
-            return firstRows(new ParquetRows(file, groups, columns, _ -> true, workspace), request)
+            return firstRows(
+                            new ParquetRows(file, groups, columns, _ -> true, workspace, QuickSampler::startOf),
+                            request)
                     .map(rows -> new Sample(Sample.Form.PAGE, Pages.encode(rows), Sampler.boundsOf(request, pieces)));
         } finally {
             workspace.release();

@@ -46,7 +46,7 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
     public RunStatus.Figures figures(RunFigures work) {
         return new RunStatus.Figures(
                 (System.currentTimeMillis() - run.admittedAtMillis()) / 1000.0,
-                InputRecord.filesOf(plan.stages().sources()).size(),
+                InputRecord.countOf(plan.stages().sources()),
                 work.inputRows(),
                 work.waits(),
                 work.shuffledBytes(),

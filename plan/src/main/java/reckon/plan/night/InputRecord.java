@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Pinning;
@@ -93,6 +94,24 @@ public record InputRecord(String root, List<File> files, SortedMap<String, Strin
             }
         }
         return files;
+    }
+
+    /** How many those are. The files of sources that do not reach into each other are not looked at. */
+    public static int countOf(List<Source> sources) {
+        List<List<Source.PinnedFile>> lists = sources.stream()
+                .filter(source -> !source.spec().published() && !source.files().isEmpty())
+                .map(Source::files)
+                .sorted(Comparator.comparing(files -> files.getFirst().path()))
+                .toList();
+        boolean areApart = IntStream.range(1, lists.size())
+                .allMatch(i -> lists.get(i - 1)
+                                .getLast()
+                                .path()
+                                .compareTo(lists.get(i).getFirst().path())
+                        < 0);
+        return areApart
+                ? lists.stream().mapToInt(List::size).sum()
+                : filesOf(sources).size();
     }
 
     public byte[] encode() {

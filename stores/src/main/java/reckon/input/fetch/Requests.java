@@ -8,8 +8,8 @@ import reckon.s3.Download;
 
 /** Turns what a reader will need into requests of a good size. */
 final class Requests {
-    /** A request costs the core as much as several megabytes do, and a larger one would leave too few under way. */
-    private static final long BLOCK_BYTES = 8 << 20;
+    /** S3 serves 5,500 requests a second under a prefix. A larger one would leave too few under way. */
+    private static final long BLOCK_BYTES = 16 << 20;
 
     /** For what is needed at once, so that more connections bring it. */
     private static final long FIRST_BLOCK_BYTES = 1 << 20;

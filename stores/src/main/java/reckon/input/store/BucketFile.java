@@ -12,6 +12,7 @@ import reckon.input.Scratch;
 import reckon.input.fetch.Prefetch;
 import reckon.input.fetch.Window;
 import reckon.parquet.ByteRange;
+import reckon.plan.Lists;
 import reckon.s3.Download;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -32,9 +33,10 @@ final class BucketFile implements OpenFile {
     private final String version;
     private final long size;
     private final Window window;
+    private final int nearBytes;
     private final List<SparseCopy> copies = new ArrayList<>();
     private @Nullable Prefetch foreseen;
-    private int nearBytes;
+    private boolean readsEndAlone;
     private long nearStart;
     private byte[] near = {};
 
@@ -66,8 +68,8 @@ final class BucketFile implements OpenFile {
     }
 
     @Override
-    public void readSparingly() {
-        nearBytes = 0;
+    public void readEndAlone() {
+        readsEndAlone = nearBytes < WHOLE_BYTES;
     }
 
     private void forget() {
@@ -84,7 +86,8 @@ final class BucketFile implements OpenFile {
             return;
         }
         long at = foreseen == null ? offset : foreseen.read(offset, target);
-        if (target.hasRemaining() && target.remaining() < nearBytes && at + target.remaining() <= size) {
+        long end = at + target.remaining();
+        if (target.hasRemaining() && target.remaining() < nearBytes && (readsEndAlone ? end < size : end <= size)) {
             long start = Math.min(at, Math.max(0, size - nearBytes));
             ByteBuffer around = ByteBuffer.allocate((int) Math.min(size, nearBytes));
             request(start, around);
@@ -121,11 +124,12 @@ final class BucketFile implements OpenFile {
         if (first.isEmpty()) {
             return List.of();
         }
-        List<Long> sizes = Parallel.map(
-                IntStream.rangeClosed(1, parts).boxed().toList(),
+        List<Long> sizes = Parallel.mapRequests(
+                IntStream.range(1, parts).boxed().toList(),
                 PARTS_AT_ONCE,
                 part -> (part == 1 ? first : s3.bytesOfPart(address, version, part)).orElse(-1L));
-        return !sizes.contains(-1L) && sizes.stream().reduce(0L, Long::sum) == size ? sizes : List.of();
+        long last = size - sizes.stream().reduce(0L, Long::sum);
+        return sizes.contains(-1L) || last < 0 ? List.of() : Lists.join(sizes, List.of(last));
     }
 
     @Override

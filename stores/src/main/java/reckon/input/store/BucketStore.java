@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -204,7 +205,8 @@ public final class BucketStore implements Store {
     }
 
     @Override
-    public int parallelismFor(int files) {
-        return Math.clamp(files / FILES_A_CONNECTION, LEAST_AT_ONCE, MOST_AT_ONCE);
+    public <T> List<T> readEach(List<Entry> files, Function<Entry, T> read) {
+        return Parallel.mapRequests(
+                files, Math.clamp(files.size() / FILES_A_CONNECTION, LEAST_AT_ONCE, MOST_AT_ONCE), read);
     }
 }

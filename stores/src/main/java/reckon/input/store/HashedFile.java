@@ -163,6 +163,11 @@ public final class HashedFile implements OpenFile {
     }
 
     @Override
+    public void readEndAlone() {
+        file.readEndAlone();
+    }
+
+    @Override
     public void bypassCache() {
         file.bypassCache();
     }

@@ -147,11 +147,8 @@ final class MountedStore implements Store {
     }
 
     @Override
-    public int parallelismFor(int files) {
-        return stores.values().stream()
-                .mapToInt(store -> store.parallelismFor(files))
-                .max()
-                .orElseThrow();
+    public <T> List<T> readEach(List<Entry> files, Function<Entry, T> read) {
+        return files.isEmpty() ? List.of() : storeOf(files.getFirst().path()).readEach(files, read);
     }
 
     private Store storeOf(String path) {

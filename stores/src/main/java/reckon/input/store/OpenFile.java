@@ -36,8 +36,8 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
      */
     default void expect(List<ByteRange> ranges) {}
 
-    /** Says that the bytes around a read will not be needed. */
-    default void readSparingly() {}
+    /** Says that a read of its last bytes need not bring those before them. */
+    default void readEndAlone() {}
 
     /** Says that what is expected from now on will not be read again while the machine could cache it. */
     default void bypassCache() {}

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
+import reckon.input.Parallel;
 import reckon.input.fetch.Window;
 import reckon.plan.Mounts;
 import reckon.plan.Source.PinnedFile;
@@ -160,8 +162,8 @@ public interface Store {
     /** How many files it pays to survey at once. */
     int parallelism();
 
-    /** The same for so many files, which may be worth more connections. */
-    default int parallelismFor(int files) {
-        return parallelism();
+    /** Has each file read, as many at once as pays. The results are as those of {@link Parallel#map}. */
+    default <T> List<T> readEach(List<Entry> files, Function<Entry, T> read) {
+        return Parallel.map(files, parallelism(), read);
     }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import reckon.input.Parallel;
 import reckon.plan.ReckonException;
 
 /**
@@ -48,7 +47,7 @@ public record Unreadable(
             Runnable onFile,
             List<Unreadable> others) {
         SortedMap<String, Unreadable> failed = new ConcurrentSkipListMap<>();
-        List<Optional<T>> results = Parallel.map(entries, store.parallelismFor(entries.size()), entry -> {
+        List<Optional<T>> results = store.readEach(entries, entry -> {
             Optional<T> result = unless(entry.path(), () -> read.apply(entry), copy -> failed.put(copy.path(), copy));
             onFile.run();
             return result;
