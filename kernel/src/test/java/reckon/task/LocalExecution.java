@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import reckon.plan.Fold;
@@ -24,6 +25,7 @@ import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
+import reckon.work.Shelf;
 
 /**
  * Runs a whole plan in this process, stage after stage, with its blocks in memory. It has no ledger and no retries:
@@ -45,8 +47,12 @@ public final class LocalExecution implements AutoCloseable {
     }
 
     public LocalExecution(Path scratch, int threads, MemorySplit memory) {
+        this(scratch, threads, memory, Shelf::of);
+    }
+
+    public LocalExecution(Path scratch, int threads, MemorySplit memory, Function<RunSettings, Shelf> shelves) {
         this.scratch = scratch;
-        this.kernel = new Kernel(scratch, threads, memory);
+        this.kernel = new Kernel(scratch, threads, memory, shelves);
         this.threads = Executors.newFixedThreadPool(
                 threads,
                 Thread.ofPlatform()

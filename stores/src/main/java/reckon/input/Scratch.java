@@ -28,6 +28,11 @@ public final class Scratch {
         }
     }
 
+    /** {@link #FOLDER}, once it exists. */
+    public static Path made() {
+        return newPath("").resolveSibling("");
+    }
+
     /** Deletes the folders that killed processes have left. */
     public static void sweep() {
         OWN.sweep();

@@ -19,13 +19,14 @@ record BundleId(long millis, String random, long dataBytes, int entries) {
             Pattern.compile("([0-9a-f]{11})-([0-9a-f]{16})-([0-9a-f]{1,12})-([0-9a-f]{1,6})");
     private static final AtomicLong LAST_MILLIS = new AtomicLong();
 
-    /** It sorts after all that this process has made. */
-    static BundleId next(long dataBytes, int entries) {
+    /** Later than the last, so that a bundle sorts after all that this process has made. */
+    static long now() {
+        return LAST_MILLIS.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
+    }
+
+    static BundleId next(long millis, long dataBytes, int entries) {
         return new BundleId(
-                LAST_MILLIS.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis())),
-                HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()),
-                dataBytes,
-                entries);
+                millis, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()), dataBytes, entries);
     }
 
     /** Empty for anything else, such as a draft or a file that someone has put there. */

@@ -18,6 +18,9 @@ import reckon.plan.ReckonException;
 record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     private static final int REQUESTS = 64;
 
+    private static final int MOST_SMALL_BUNDLES = 16;
+    private static final long SMALL_BYTES = 1 << 20;
+
     private record Listed(String path, BundleId id) {}
 
     @Override
@@ -72,7 +75,36 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
 
     @Override
     public Bundle create(Name group, Path scratch) {
-        return new BundleWriter(objects, group, scratch);
+        return new BundleWriter(objects, group, scratch, BundleId::now);
+    }
+
+    @Override
+    public void later(Runnable storing) {
+        objects.later(storing);
+    }
+
+    /** The new bundle is as old as the oldest, so that nothing outlasts its time. */
+    @Override
+    public void compact(Name group, Path scratch) {
+        Misses misses = new Misses();
+        List<BundleId> small = misses.attempt(() -> objects.list(group.sha256())).orElse(List.of()).stream()
+                .flatMap(path -> BundleId.parse(bundleOf(path)).stream())
+                .filter(id -> id.bytes() < SMALL_BYTES)
+                .sorted(Comparator.comparingLong(BundleId::millis))
+                .toList();
+        if (small.size() <= MOST_SMALL_BUNDLES) {
+            return;
+        }
+        List<Entry> entries = index(group, Lists.map(small, BundleId::toString)).values().stream()
+                .sorted(Entry.BY_PLACE)
+                .toList();
+        try (Bundle joined = new BundleWriter(objects, group, scratch, small.getFirst()::millis)) {
+            Iterator<Optional<byte[]>> read = read(group, entries);
+            entries.forEach(entry -> read.next().ifPresent(bytes -> joined.add(entry.name(), bytes, entry.count())));
+            if (!joined.finishOrDrop().isEmpty()) {
+                var _ = Requests.map(small, REQUESTS / 4, id -> misses.attempt(() -> delete(group + "/" + id)));
+            }
+        }
     }
 
     @Override

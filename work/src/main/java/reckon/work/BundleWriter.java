@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.output.DeferredFileOutputStream;
@@ -22,13 +23,15 @@ final class BundleWriter implements Bundle {
 
     private final ShelfObjects objects;
     private final Name group;
+    private final LongSupplier millis;
     private final Path file;
     private final DeferredFileOutputStream out;
     private final List<Entry> entries = new ArrayList<>();
     private long dataBytes;
     private @Nullable IOException failure;
 
-    BundleWriter(ShelfObjects objects, Name group, Path scratch) {
+    BundleWriter(ShelfObjects objects, Name group, Path scratch, LongSupplier millis) {
+        this.millis = millis;
         this.objects = objects;
         this.group = group;
         this.file = scratch.resolve("bundle-" + UUID.randomUUID());
@@ -94,7 +97,8 @@ final class BundleWriter implements Bundle {
         byte[] index = BundleIndex.encode(entries);
         out.write(index);
         out.close();
-        String bundle = BundleId.next(dataBytes, entries.size()).toString();
+        String bundle =
+                BundleId.next(millis.getAsLong(), dataBytes, entries.size()).toString();
         if (out.isInMemory()) {
             objects.write(group + "/" + bundle, out.getData());
         } else {

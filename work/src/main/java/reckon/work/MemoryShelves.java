@@ -22,6 +22,12 @@ public final class MemoryShelves implements ShelfObjects {
         return objects;
     }
 
+    /** At once, so that a seed replays its story. */
+    @Override
+    public void later(Runnable storing) {
+        storing.run();
+    }
+
     @Override
     public List<String> list(String group) {
         return objects.keySet().stream().filter(path -> path.startsWith(group)).toList();

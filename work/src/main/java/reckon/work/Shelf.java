@@ -82,6 +82,15 @@ public interface Shelf {
     /** @param scratch a local folder, for a large bundle on its way */
     Bundle create(Name group, Path scratch);
 
+    /** Does work that only stores, and for which nothing waits. */
+    default void later(Runnable storing) {}
+
+    /**
+     * Joins a group's small bundles once they are many. It suits a group that gets a few entries at a time and is read whole, but
+     * none whose bundles a plan names. A reader at the same moment may miss them.
+     */
+    default void compact(Name group, Path scratch) {}
+
     /**
      * Deletes, in every scope, the bundles from before a time, and then the oldest beyond a bound. Fails by a
      * {@link reckon.plan.ReckonException}.

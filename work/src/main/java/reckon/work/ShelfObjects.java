@@ -11,6 +11,10 @@ interface ShelfObjects {
         return false;
     }
 
+    default void later(Runnable storing) {
+        Thread.ofPlatform().name("shelf-later").daemon().start(storing);
+    }
+
     /** @param group empty for all */
     List<String> list(String group) throws IOException;
 

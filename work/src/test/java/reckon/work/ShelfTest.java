@@ -102,6 +102,22 @@ class ShelfTest {
     }
 
     @Test
+    void manySmallBundlesBecomeOneThatIsAsOldAsTheFirst() {
+        String first = store(shelf, 0, 1, 10).getFirst().bundle();
+        IntStream.range(1, 16).forEach(i -> store(shelf, i, i + 1, 10));
+        shelf.compact(GROUP, folder);
+        assertThat(memory.objects()).hasSize(16);
+
+        store(shelf, 16, 17, 10);
+        shelf.compact(GROUP, folder);
+        assertThat(memory.objects()).hasSize(1);
+        assertThat(shelf.index(GROUP)).hasSize(17).allSatisfy((_, entry) -> {
+            assertThat(entry.bundle()).startsWith(first.split("-", -1)[0]);
+            assertThat(read(shelf, List.of(entry)).getFirst()).hasValue(bytes((int) entry.count(), 10));
+        });
+    }
+
+    @Test
     void theOldestBundlesGoBeyondTheBoundAndAllGoWithAge() {
         IntStream.range(0, 4).forEach(i -> store(shelf, i, i + 1, 1000));
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import reckon.input.facts.VerifiedChecksums;
 import reckon.input.site.Inspection;
 import reckon.input.site.Inspection.Found;
 import reckon.input.site.Inspection.Wanted;
@@ -33,7 +34,18 @@ final class ListedChecksums {
     /** Has the files read whole, and says which copies differ. */
     List<String> compare(Map<String, PinnedFile> ofSources, Map<String, Long> sizes) {
         pinned.putAll(ofSources);
+        if (listed.isEmpty()) {
+            return List.of();
+        }
+        VerifiedChecksums verified = new VerifiedChecksums(files.shared().shelf(), files.root());
+        listed.forEach((path, checksum) -> {
+            PinnedFile file = pinned.get(path);
+            if (file != null && verified.has(file, checksum)) {
+                answered.put(path, new HashSet<>());
+            }
+        });
         List<Wanted> wanted = listed.entrySet().stream()
+                .filter(file -> !answered.containsKey(file.getKey()))
                 .map(file -> new Wanted(
                         file.getKey(),
                         List.of(),
@@ -48,8 +60,9 @@ final class ListedChecksums {
                 wanted,
                 this::machinesToAsk,
                 true,
-                (machine, copy) -> judge(machine, copy, faults),
+                (machine, copy) -> judge(machine, copy, faults, verified),
                 this::allHaveAnswered);
+        verified.keep();
         for (String path : listed.keySet()) {
             if (faults.isEmpty() && !answered.containsKey(path)) {
                 throw files.unanswered(path);
@@ -78,9 +91,11 @@ final class ListedChecksums {
                         Lists.filter(file.holders(), compared::contains));
     }
 
-    private void judge(String machine, Found copy, Set<String> faults) {
+    private void judge(String machine, Found copy, Set<String> faults, VerifiedChecksums verified) {
         answered.computeIfAbsent(copy.path(), _ -> new HashSet<>()).add(machine);
-        if (!copy.checksum().equals(listed.get(copy.path()))) {
+        if (copy.checksum().equals(listed.get(copy.path()))) {
+            verified.confirm(copy.path(), copy.version());
+        } else {
             faults.add("%s%s has the checksum %s instead of %s"
                     .formatted(
                             copy.path(),

@@ -11,6 +11,7 @@ import reckon.input.pin.PublishedFile;
 import reckon.input.store.Origin;
 import reckon.input.store.Store;
 import reckon.plan.SourceSpec;
+import reckon.work.Shelf;
 
 /** A place that holds input files. Requests and replies are plain records, so it can be on another machine. */
 public interface InputSite {
@@ -26,6 +27,11 @@ public interface InputSite {
     Store.Level levelOf(String root, SourceSpec spec, String folder);
 
     Sample sample(SampleRequest request);
+
+    /** Where its asker keeps what it has found out about these files. */
+    default Shelf shelf() {
+        return Shelf.none();
+    }
 
     /** Those of the files that it has. */
     List<Inspection.Found> inspect(Inspection inspection);

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
+import reckon.input.facts.StoredSurveys;
 import reckon.input.format.FileFormat;
 import reckon.input.format.Layout;
 import reckon.input.format.Sample;
@@ -27,6 +28,7 @@ import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
+import reckon.work.Shelf;
 
 /**
  * Has the workers open the files of an input that every node can read, each a share of one listing. The asker only
@@ -51,6 +53,7 @@ public final class SpreadSite implements InputSite {
     private final LocalSite local;
     private final Supplier<SortedMap<String, RemoteSite>> find;
     private final LongSupplier clockNanos;
+    private Shelf shelf = Shelf.none();
     private List<RemoteSite> workers = List.of();
     private final Set<RemoteSite> laggards = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
@@ -68,6 +71,17 @@ public final class SpreadSite implements InputSite {
         this.local = local;
         this.find = workers;
         this.clockNanos = clockNanos;
+    }
+
+    /** To be called before the first survey. */
+    public SpreadSite remembering(Shelf other) {
+        shelf = other;
+        return this;
+    }
+
+    @Override
+    public Shelf shelf() {
+        return shelf;
     }
 
     private synchronized List<RemoteSite> workers() {
@@ -110,7 +124,7 @@ public final class SpreadSite implements InputSite {
                         () -> {
                             List<Store.Entry> entries = local.list(request, others::add);
                             onListed.accept(entries);
-                            return describe(request, entries);
+                            return recallOrDescribe(request, entries);
                         },
                         others::add)
                 .orElseGet(() -> new Survey(List.of(), List.of()))
@@ -120,6 +134,13 @@ public final class SpreadSite implements InputSite {
     private int sharesFor(int files) {
         int count = Math.max(1, workers().size());
         return Math.min(count * Math.ceilDiv(files, count * LARGEST_SHARE), files / LEAST_SHARE);
+    }
+
+    /** A few files are opened as quickly as the shelf is. */
+    private Survey recallOrDescribe(SurveyRequest request, List<Store.Entry> entries) {
+        return shelf.keeps() && entries.size() > LEAST_SHARE && StoredSurveys.suit(request.spec())
+                ? StoredSurveys.of(shelf, request.root(), request.spec(), entries, some -> describe(request, some))
+                : describe(request, entries);
     }
 
     private Survey describe(SurveyRequest request, List<Store.Entry> entries) {

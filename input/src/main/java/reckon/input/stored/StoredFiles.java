@@ -67,7 +67,7 @@ public final class StoredFiles {
                     piece < source.files().get(file).pieces();
                     piece = found.getLast().endPiece()) {
                 Entry entry = index.get(names.of(file, stamp, piece));
-                if (entry == null) {
+                if (entry == null || StoredSplit.endPieceOf(entry) <= piece) {
                     return;
                 }
                 found.add(new Part(

@@ -59,8 +59,7 @@ public final class StoredScan implements BatchStream {
                 rest.add(new Split(split.file(), end, split.endPiece()));
             }
         }
-        found.sort(Comparator.comparing((Found each) -> each.entry().bundle())
-                .thenComparingLong(each -> each.entry().offset()));
+        found.sort(Comparator.comparing(Found::entry, Entry.BY_PLACE));
         expected = found.iterator();
         fetched = shelf.read(names.group(), Lists.map(found, Found::entry), bytes -> fetchedBytes += bytes);
     }
@@ -72,6 +71,7 @@ public final class StoredScan implements BatchStream {
         while (stamp.isPresent() && piece < split.endPiece()) {
             Entry entry = index.get(names.of(split.file(), stamp.get(), piece));
             if (entry == null
+                    || StoredSplit.endPieceOf(entry) <= piece
                     || StoredSplit.endPieceOf(entry) > split.endPiece()
                     || entry.bytes() > StoredSplit.MOST_BYTES) {
                 break;

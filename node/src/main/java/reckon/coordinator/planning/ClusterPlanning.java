@@ -107,7 +107,7 @@ public final class ClusterPlanning {
         PlanOptions.Cluster cluster = ClusterShape.of(workers);
         Semaphore turn = laps.time("turn", () -> takeTurn(Priority.parse(request.priority())));
         try {
-            InputSite spread = new SpreadSite(shared, machines);
+            InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, spread);
             published.rebuilt().ifPresent(run -> recall(catalog, () -> EarlierInput.ifKept(records, run)));
             narrowing.accept(catalog);
@@ -140,7 +140,7 @@ public final class ClusterPlanning {
         SortedMap<String, RemoteSite> machines = machinesOf(awaitWorkers(scheduler), scheduler);
         Semaphore turn = takeTurn(Priority.LOW);
         try {
-            InputSite spread = new SpreadSite(shared, machines);
+            InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
             InputFiles input = new InputFiles(request.root(), spread, new TreeMap<>());
             return PlanningThread.callWithinBudget(() -> Planning.arrived(request, now, catalog, input, published));
@@ -162,7 +162,7 @@ public final class ClusterPlanning {
     public AdmittedListing list(PipelineRequest request, Instant now, SchedulerHost scheduler) {
         SortedMap<String, RemoteSite> machines = machinesOf(awaitWorkers(scheduler), scheduler);
         Semaphore turn = takeTurn(Priority.parse(request.priority()));
-        InputSite spread = new SpreadSite(shared, machines);
+        InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
         try (Catalog catalog = catalogOf(request, machines, spread)) {
             List<SourceSpec> specs = Binders.SHARED.sourcesOf(
                     request.file(), request.sql(), new BindSettings(request.variables(), now, request.timeZone()));
@@ -178,6 +178,11 @@ public final class ClusterPlanning {
         } finally {
             turn.release();
         }
+    }
+
+    /** The stored work that a request may use. */
+    public Shelf shelfOf(PipelineRequest request) {
+        return RequestedOptions.reuses(request) ? Shelf.of(warehouse, request.timeZone()) : Shelf.none();
     }
 
     private Catalog catalogOf(PipelineRequest request, SortedMap<String, RemoteSite> machines, InputSite spread) {
@@ -217,7 +222,7 @@ public final class ClusterPlanning {
         if (!planning.options().enabled(Rule.REUSE)) {
             return planning;
         }
-        Shelf shelf = Shelf.of(warehouse, request.timeZone());
+        Shelf shelf = shelfOf(request);
         Pipeline pipeline = Rewriter.withStableScans(planning.pipeline());
         List<Source> sources = Parallel.map(
                 pipeline.sources(),
