@@ -69,6 +69,8 @@ The first column is DuckDB 2.0 alone. In 0.15.0 `round(x, n)` was already a Java
 DuckDB looks a cast up by its exact target, so each database registers 789 of them, in about 6 ms. The settlement rounds no quotient, and its
 statements are not rewritten.
 
+[A later entry](the-last-wrong-answers.md#exact-cents) adds sums of quotients and the rare spellings.
+
 ## What went wrong on the way
 
 - Reckon's own SQL relied on the binary `floor` and `trunc`: the position of a ranked quantile, the test whether a file's DOUBLE is a whole number,

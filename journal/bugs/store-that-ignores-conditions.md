@@ -4,4 +4,4 @@
 - **Cause:** the manual listed the condition among the things that Reckon cannot check. But the probe for permission was a conditional write already; it was only never sent twice.
 - **Fix:** `checkWritable` repeats a probe that succeeded, and fails if the repeat succeeds too. A probe that met an existing name has shown the condition already, so that case costs no further request. Leaders, workers and takeovers all call it.
 - **Not stored:** a verdict in the warehouse would outlive a move to another store or gateway.
-- **Left:** `If-Match` is not probed. It guards only the replacement of a placeholder or of a run's own manifest, and neither the logbook nor the fence. It stays in the manual's list of what a store must do.
+- **Left:** `If-Match` was not probed, and that [could repeat a number too](late-manifest-over-a-marker.md).

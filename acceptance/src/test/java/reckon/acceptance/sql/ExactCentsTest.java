@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -363,6 +364,16 @@ class ExactCentsTest {
                     .as(output.toString())
                     .containsExactly(expected);
         }
+    }
+
+    @Test
+    void oneFormulaMayStandForExactColumnsAndAFloat() {
+        String sql = "CREATE TABLE result AS SELECT round(COLUMNS(*) - COLUMNS(*) / 1.2, 2)"
+                + " FROM (SELECT gross, 1::FLOAT AS one FROM 'one/*.parquet')";
+        List<String> rows = RunningCluster.rows(
+                "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
+        ExpectedToFail.because(
+                "one text has one rewrite", () -> assertThat(rows).containsExactly("0.01,0.17"));
     }
 
     @ParameterizedTest

@@ -90,9 +90,10 @@ public final class RunChecks {
 
     /** The time stays that of the last check which read the claims too. */
     private void note(Run run, String damage) {
-        RunCheck last = lastCheckOf(run).orElse(new RunCheck(run.id(), 0, "", ""));
+        RunCheck last = lastCheckOf(run).orElse(new RunCheck(run.id(), 0, "", "", null));
         if (!last.damage().equals(damage)) {
-            majority.apply(new Command.Check(new RunCheck(run.id(), last.atMillis(), damage, last.lostClaims())));
+            majority.apply(new Command.Check(
+                    new RunCheck(run.id(), last.atMillis(), damage, last.lostClaims(), last.lostFolder())));
         }
     }
 
@@ -112,12 +113,16 @@ public final class RunChecks {
     /** @param beforeEachWave as in {@link WorkerReads} */
     RunCheck check(Run run, Runnable beforeEachWave) {
         String damage = damageOfTables(run, files -> summed(files, beforeEachWave, RunChecks::isDamage));
-        String lostClaims = claimsOf(run).stream()
-                .map(claims -> damageOf(run.key(), claims, beforeEachWave))
-                .filter(cause -> !cause.isEmpty())
-                .findFirst()
-                .orElse("");
-        RunCheck check = new RunCheck(run.id(), System.currentTimeMillis(), damage, lostClaims);
+        String lostClaims = "";
+        String lostFolder = null;
+        for (Claims claims : claimsOf(run)) {
+            lostClaims = damageOf(run.key(), claims, beforeEachWave);
+            if (!lostClaims.isEmpty()) {
+                lostFolder = claims.folder();
+                break;
+            }
+        }
+        RunCheck check = new RunCheck(run.id(), System.currentTimeMillis(), damage, lostClaims, lostFolder);
         majority.apply(new Command.Check(check));
         return check;
     }
@@ -187,9 +192,8 @@ public final class RunChecks {
 
     /** Likewise with its claims, unless they are forgotten since. */
     public static Stream<String> lostClaimsOf(Run run, LedgerView view) {
-        return view.checkOf(run.id()).map(RunCheck::lostClaims).stream()
-                .filter(cause -> !cause.isEmpty()
-                        && view.publishedBeside(run).indexes().heldBy(run).stream()
-                                .anyMatch(claims -> claims.folder() != null && cause.contains(claims.folder())));
+        return view.checkOf(run.id()).stream()
+                .filter(check -> view.published().indexes().heldBy(run).stream().anyMatch(check::foundLost))
+                .map(RunCheck::lostClaims);
     }
 }
