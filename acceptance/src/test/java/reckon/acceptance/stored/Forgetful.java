@@ -1,0 +1,95 @@
+package reckon.acceptance.stored;
+
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
+import reckon.work.Bundle;
+import reckon.work.Entry;
+import reckon.work.Name;
+import reckon.work.Scope;
+import reckon.work.Shelf;
+
+/**
+ * A shelf whose names lack one part.
+ *
+ * @param lacking a record's simple name and a component's, as in {@code Pin.layout}; or nothing
+ * @param named gets each record that a name is made of
+ */
+record Forgetful(Shelf shelf, String lacking, Set<Class<?>> named) implements Shelf {
+    @Override
+    public Name name(Record parts, UnaryOperator<Object> standIn) {
+        named.add(parts.getClass());
+        return shelf.name(parts, part -> without(standIn.apply(part)));
+    }
+
+    private Object without(Object part) {
+        if (!lacking.startsWith(part.getClass().getSimpleName() + ".")) {
+            return part;
+        }
+        List<Object> others = new ArrayList<>();
+        for (RecordComponent component : part.getClass().getRecordComponents()) {
+            if (!lacking.endsWith("." + component.getName())) {
+                others.add(read(component.getAccessor(), part));
+            }
+        }
+        return others;
+    }
+
+    private static Object read(Method accessor, Object record) {
+        try {
+            accessor.setAccessible(true);
+            return accessor.invoke(record);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public Scope scope() {
+        return shelf.scope();
+    }
+
+    @Override
+    public Map<Name, Entry> index(Name group) {
+        return shelf.index(group);
+    }
+
+    @Override
+    public Map<Name, Entry> index(Name group, List<String> bundles) {
+        return shelf.index(group, bundles);
+    }
+
+    @Override
+    public Iterator<Optional<byte[]>> read(Name group, List<Entry> entries, LongConsumer fetched) {
+        return shelf.read(group, entries, fetched);
+    }
+
+    @Override
+    public Bundle create(Name group, Path scratch) {
+        return shelf.create(group, scratch);
+    }
+
+    @Override
+    public void later(Runnable storing) {
+        shelf.later(storing);
+    }
+
+    @Override
+    public void compact(Name group, Path scratch) {
+        shelf.compact(group, scratch);
+    }
+
+    @Override
+    public long expire(Instant before, long mostBytes) {
+        return shelf.expire(before, mostBytes);
+    }
+}
