@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.sql.Sql;
+import tools.jackson.databind.JsonNode;
 
 /** Runs the SQL and the commands of docs/week.md as they stand. It only plays the depots, and checks the bills. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -59,6 +60,10 @@ class WeekTest {
 
     private void aLateDepot(RunningCluster cluster) throws IOException {
         upload("2027-01-06/north.csv", "3,ann,2027-01-04,30.00", "05,ann,2027-01-06,60.00");
+        runNextBlock(cluster);
+        JsonNode prepared = cluster.status().path("prepared").path(0);
+        assertThat(prepared.path("files").asInt()).isOne();
+        assertThat(prepared.path("problems")).isEmpty();
         runNextBlock(cluster);
         upload("2027-01-06/south.csv", "6,bob,2027-01-06,70.00");
         runNextBlock(cluster);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -76,6 +77,7 @@ final class Clients implements AutoCloseable {
     private final Cluster cluster;
     private final History history;
     private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<PipelineRequest> shared = new CopyOnWriteArrayList<>();
     private volatile Function<Job, Priority> priorityOf = _ -> Priority.NORMAL;
     private volatile boolean closed;
 
@@ -103,6 +105,9 @@ final class Clients implements AutoCloseable {
     }
 
     private Submission submit(Job job, PipelineRequest request, List<Node> asked) {
+        if (!request.inputOnWorkers()) {
+            shared.add(request);
+        }
         Submission submission = new Submission();
         var _ = submission.result.completeAsync(
                 () -> Stream.generate(() -> attempt(job, request, asked, submission))
@@ -111,6 +116,11 @@ final class Clients implements AutoCloseable {
                         .orElseThrow(),
                 threads);
         return submission;
+    }
+
+    /** Those so far whose input every worker can read, the oldest first. */
+    List<PipelineRequest> sharedRequests() {
+        return List.copyOf(shared);
     }
 
     /** Submits the job until it is published or refused, and returns whether it was published. */

@@ -52,6 +52,7 @@ class RandomFaultsTest {
             trial.clients.dealPriorities(seed);
             Bookkeepers bookkeepers = new Bookkeepers(trial, new Random(seeds.nextLong()));
             DryRuns dryRuns = new DryRuns(trial, new Random(seeds.nextLong()));
+            Preparers preparers = new Preparers(trial, new Random(seeds.nextLong()));
             long calmMillis = 0;
             for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
                 List<CompletableFuture<Void>> begun = IntStream.range(
@@ -66,12 +67,9 @@ class RandomFaultsTest {
             }
             SortedMap<Book.Story, Integer> books = bookkeepers.finish();
             int tried = dryRuns.check();
-            long yields = trial.cluster
-                    .status()
-                    .path("runs")
-                    .valueStream()
-                    .mapToLong(run -> run.path("yields").asLong())
-                    .sum();
+            int prepared = preparers.finish();
+            long yields = sumOverRuns(trial, "yields");
+            long reused = sumOverRuns(trial, "reused_files");
             List<Event> events = trial.check();
             assertThat(faults.struck()).isNotEmpty();
             System.out.println(ApiJson.MAPPER.writeValueAsString(new Summary(
@@ -83,6 +81,8 @@ class RandomFaultsTest {
                     books,
                     tried,
                     yields,
+                    prepared,
+                    reused,
                     runsStruck(events),
                     keysSentInOutages(events),
                     failures(events),
@@ -94,6 +94,15 @@ class RandomFaultsTest {
         }
     }
 
+    private static long sumOverRuns(Trial trial, String field) {
+        return trial.cluster
+                .status()
+                .path("runs")
+                .valueStream()
+                .mapToLong(run -> run.path(field).asLong(0))
+                .sum();
+    }
+
     private record Summary(
             long seed,
             Setup setup,
@@ -103,6 +112,8 @@ class RandomFaultsTest {
             SortedMap<Book.Story, Integer> books,
             int tried,
             long yields,
+            int preparedFiles,
+            long reusedFiles,
             long runsStruck,
             long keysSentInOutages,
             List<String> failures,
