@@ -63,7 +63,7 @@ final class Throttle {
         lock.lock();
         try {
             if (isThrottled) {
-                limit = Math.max(LEAST, prefix == null ? all + SLACK / 2.0 : limit - 1);
+                limit = covers(path) ? Math.max(LEAST, limit - 1) : all + SLACK / 2.0;
                 prefix = folderOfBoth(prefix == null ? path : prefix, path);
             } else if (covers(path)) {
                 limit += 1.0 / ANSWERS_A_STEP;

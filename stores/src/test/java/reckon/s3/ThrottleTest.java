@@ -53,7 +53,7 @@ class ThrottleTest {
             round("/b/night/file", 0);
         }
         assertThat(round("/b/night/file", 0)).isEqualTo(4);
-        for (int i = 0; i < 30; i++) {
+        for (int i = 0; i < 50; i++) {
             round("/b/night/file", EAGER);
         }
         assertThat(round("/b/night/file", EAGER)).isEqualTo(EAGER);
