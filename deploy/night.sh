@@ -255,7 +255,7 @@ transfer() {
 # The paths and sizes of a depot's files.
 list_depot() {
   local prefix=${stored_input#*/}/
-  s3 --max-time 120 -G -d list-type=2 -d "prefix=${prefix//\//%2F}events%2Fdepot-$(printf %03d "$1")" "${gateways[index % ${#gateways[@]}]}/$bucket" |
+  s3 --max-time 120 "${gateways[index % ${#gateways[@]}]}/$bucket?list-type=2&prefix=${prefix//\//%2F}events%2Fdepot-$(printf %03d "$1")" |
     grep -oE '<(Key|Size)>[^<]*' | sed "s|.*>||; s|^$prefix||" | paste - -
 }
 
