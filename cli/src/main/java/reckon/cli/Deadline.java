@@ -10,6 +10,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,17 +42,25 @@ final class Deadline {
                 + "), " + (tomorrow ? "tomorrow, " : "") + when + ".";
     }
 
+    static Optional<Duration> span(String text) {
+        Matcher span = SPAN.matcher(text);
+        if (!span.matches()) {
+            return Optional.empty();
+        }
+        long unitMillis = switch (span.group(2)) {
+            case "ms" -> 1;
+            case "m", "min" -> 60_000;
+            case "h" -> 3_600_000;
+            default -> 1000;
+        };
+        return Optional.of(Duration.ofMillis(Math.round(Double.parseDouble(span.group(1)) * unitMillis)));
+    }
+
     /** A span from now, the next such time of day, or a date and time, in the zone of {@code now} unless it has one. */
     static Instant parse(String text, ZonedDateTime now) {
-        Matcher span = SPAN.matcher(text);
-        if (span.matches()) {
-            long unitMillis = switch (span.group(2)) {
-                case "ms" -> 1;
-                case "m", "min" -> 60_000;
-                case "h" -> 3_600_000;
-                default -> 1000;
-            };
-            return now.toInstant().plus(Duration.ofMillis(Math.round(Double.parseDouble(span.group(1)) * unitMillis)));
+        Optional<Duration> span = span(text);
+        if (span.isPresent()) {
+            return now.toInstant().plus(span.get());
         }
         try {
             if (!text.contains("T")) {

@@ -1,6 +1,7 @@
 package reckon.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Option;
 import reckon.coordinator.member.Ports;
 import reckon.input.Scratch;
 import reckon.net.Address;
+import reckon.plan.ReckonException;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
 import reckon.worker.RestartNeededException;
@@ -80,8 +82,17 @@ final class WorkerCommand implements Callable<Integer> {
     @Nullable
     String scratchLimit;
 
+    @Option(
+            names = "--notice",
+            paramLabel = "T",
+            description = "How long it may take to hand its work over, such as 2m. Default: ${DEFAULT-VALUE}.")
+    String notice = "25s";
+
     @Override
     public Integer call() throws IOException {
+        Duration longestDrain = Deadline.span(notice)
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.USAGE, "the notice '" + notice + "' is not like 90s or 2m"));
         Address address = Address.parse(listen);
         String host = Objects.requireNonNullElse(machine, address.host());
         long memoryBytes = Sizes.bytes(memory);
@@ -107,7 +118,7 @@ final class WorkerCommand implements Callable<Integer> {
                 List.of(SiteMessage.class),
                 new SiteService(settings.inputRoots())::handle)) {
             var onSignal = new Thread(() -> {
-                worker.drain();
+                worker.drain(longestDrain);
                 Scratch.remove();
                 // Java would otherwise exit with the signal's number.
                 Runtime.getRuntime().halt(Main.DONE);

@@ -463,9 +463,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     /** Returns when the process may end. */
-    void drain() {
+    void drain(long noticeMillis) {
         LOG.info("Draining: taking no new task, and handing over what runs still need");
-        onCore(core::drain);
+        onCore(now -> core.drain(now, noticeMillis));
         CompletableFuture.anyOf(drained, failure).join();
         LOG.info("Drained");
     }

@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -137,9 +138,9 @@ public final class WorkerNode implements AutoCloseable {
         return file;
     }
 
-    /** Takes no new task, and returns within 25 s, once other workers have what runs still need. The process must then end. */
-    public void drain() {
-        host.drain();
+    /** Takes no new task, and returns within the notice, once other workers have what runs still need. The process must then end. */
+    public void drain(Duration notice) {
+        host.drain(notice.toMillis());
         host.fallSilent();
         Folders.deleteIfPossible(scratch);
     }

@@ -2,9 +2,6 @@ package reckon.exchange;
 
 /** When a worker that was asked to stop may go. */
 final class Departure {
-    /** Spot machines give about 30 s of notice. */
-    private static final long LONGEST_MILLIS = 25_000;
-
     /** Longer than an election takes. */
     private static final long WITHOUT_LEADER_MILLIS = 5_000;
 
@@ -12,14 +9,14 @@ final class Departure {
     private static final long QUIET_MILLIS = 200;
 
     private final Session session;
-    private final long askedMillis;
+    private final long latestMillis;
     private boolean dismissed;
     private long neededMillis;
 
-    Departure(Session session) {
+    Departure(Session session, long noticeMillis) {
         this.session = session;
-        this.askedMillis = session.now();
-        this.neededMillis = askedMillis;
+        this.latestMillis = session.now() + noticeMillis;
+        this.neededMillis = session.now();
     }
 
     void dismiss() {
@@ -33,7 +30,7 @@ final class Departure {
         }
         return !hasRuns
                 || session.now() - neededMillis >= QUIET_MILLIS
-                || session.now() - askedMillis >= LONGEST_MILLIS
+                || session.now() >= latestMillis
                 || session.unledMillis() >= WITHOUT_LEADER_MILLIS;
     }
 }

@@ -203,11 +203,11 @@ public final class WorkerCore {
         slots.fill(runs.values());
     }
 
-    /** Takes no new task, hands over what is still needed, and then calls {@link WorkerEffects#drained}. */
-    public void drain(long nowMillis) {
+    /** Takes no new task, hands over what is still needed, and calls {@link WorkerEffects#drained} within the notice. */
+    public void drain(long nowMillis, long noticeMillis) {
         session.setClock(nowMillis);
         if (departure == null) {
-            departure = new Departure(session);
+            departure = new Departure(session, noticeMillis);
             session.report(new Report.Draining());
         }
     }

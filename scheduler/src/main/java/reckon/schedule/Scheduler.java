@@ -282,6 +282,16 @@ public final class Scheduler {
         return members.views();
     }
 
+    /** The tasks that are running or could start now. A run that waits for its first worker counts as one. */
+    public int slotsWanted() {
+        return pending.size()
+                + runs.values().stream()
+                        .flatMap(driver -> driver.run.stages.stream())
+                        .filter(stage -> stage.open)
+                        .mapToInt(stage -> stage.wanted)
+                        .sum();
+    }
+
     /** Empty for a run that was not started, or has been ended. It takes time in proportion to the tasks. */
     public Optional<RunView> view(String runId) {
         if (pending.values().stream().anyMatch(run -> run.request.runId().equals(runId))) {

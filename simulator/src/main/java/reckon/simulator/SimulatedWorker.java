@@ -113,8 +113,8 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         return OptionalLong.of(machine.slowness < Machine.HANGING ? events.millis() : 0);
     }
 
-    void drain() {
-        core.drain(events.millis());
+    void drain(long noticeMillis) {
+        core.drain(events.millis(), noticeMillis);
     }
 
     @Override

@@ -46,6 +46,18 @@ class DrainTest {
         assertThat(night.seconds()).isLessThan(2 * settlement(mode).run().seconds());
     }
 
+    @ParameterizedTest
+    @CsvSource({"25000, true", "120000, false"})
+    void aLongTaskIsFinishedIfTheNoticeAllows(long noticeMillis, boolean isRedone) {
+        var plan = new PlanBuilder();
+        plan.stage(MACHINES, 1, plan.hash(plan.stage(MACHINES, 60), MACHINES, 1_000_000));
+        Scenario night = new Scenario(CLUSTER, plan.build(), 1)
+                .at(10, s -> s.faults.drain(s.worker(0), Faults.FOR_GOOD, noticeMillis))
+                .run();
+        assertThat(night.simulation.workers()).hasSize(MACHINES - 1);
+        assertThat(night.redoneShare() > 0).isEqualTo(isRedone);
+    }
+
     /** The durable copy has only one of the two edges, so it cannot stand in for the worker that leaves. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

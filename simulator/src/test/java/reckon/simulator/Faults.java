@@ -32,8 +32,12 @@ final class Faults {
 
     /** It ends once it has handed over, and starts again so long after. */
     void drain(SimulatedWorker worker, double restartSeconds) {
+        drain(worker, restartSeconds, 25_000);
+    }
+
+    void drain(SimulatedWorker worker, double restartSeconds, long noticeMillis) {
         worker.onDrained = () -> kill(worker, restartSeconds, true);
-        worker.handle(worker::drain);
+        worker.handle(() -> worker.drain(noticeMillis));
         fire("drain " + worker.address, 0, () -> {});
     }
 

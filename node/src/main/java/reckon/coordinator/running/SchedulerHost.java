@@ -151,6 +151,10 @@ public final class SchedulerHost implements AutoCloseable {
         return ask(() -> director.scheduler().workers());
     }
 
+    public int slotsWanted() {
+        return ask(() -> director.scheduler().slotsWanted());
+    }
+
     public DecodedPlans plans() {
         return plans;
     }
