@@ -180,7 +180,7 @@ start_store() {
   local drives=("${@/%/$folder}")
   (($# > 1)) || drives=("$folder")
   # Two lost store hosts are survived. MinIO's default for nine is four, which sends 1.8 times the bytes, not 1.3.
-  (($# < 4)) || local -x MINIO_STORAGE_CLASS_STANDARD=EC:2
+  (($# < 4)) || local -x MINIO_STORAGE_CLASS_STANDARD=${MINIO_STORAGE_CLASS_STANDARD:-EC:2}
   # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
   MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
     MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$password \

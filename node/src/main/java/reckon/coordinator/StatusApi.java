@@ -163,9 +163,13 @@ record StatusApi(
 
     private Route.Page metrics() {
         try {
-            return Metrics.of(self(), Optional.of(status(leadership.get())));
+            Leadership leader = leadership.get();
+            // A submission cannot be planned without a worker.
+            int slotsWanted = leader.scheduler().slotsWanted()
+                    + leader.admission().underWay().size();
+            return Metrics.of(self(), Optional.of(status(leader)), slotsWanted);
         } catch (NotLeaderException e) {
-            return Metrics.of(self(), Optional.empty());
+            return Metrics.of(self(), Optional.empty(), 0);
         }
     }
 

@@ -33,13 +33,13 @@ public final class Metrics {
 
     private Metrics() {}
 
-    public static Route.Page of(ClusterStatus.Self self, Optional<ClusterStatus> led) {
+    public static Route.Page of(ClusterStatus.Self self, Optional<ClusterStatus> led, int slotsWanted) {
         Metrics metrics = new Metrics();
         metrics.gauge("ready", "1 if this coordinator takes part in the ledger", self.waitingFor() == null ? 1 : 0);
         metrics.gauge("leader", "1 if this coordinator leads, with a majority behind it", led.isPresent() ? 1 : 0);
 
         metrics.gauge("coordinator_cpu_seconds", "CPU time of this process", self.cpuSeconds());
-        led.ifPresent(metrics::addCluster);
+        led.ifPresent(status -> metrics.addCluster(status, slotsWanted));
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, metrics.all.build());
@@ -49,7 +49,7 @@ public final class Metrics {
         return new Route.Page(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
     }
 
-    private void addCluster(ClusterStatus status) {
+    private void addCluster(ClusterStatus status, int slotsWanted) {
         List<ClusterStatus.Worker> alive =
                 status.workers().stream().filter(ClusterStatus.Worker::alive).toList();
         gauge("workers_alive", "Workers that answer", alive.size());
@@ -65,6 +65,7 @@ public final class Metrics {
                 "slots",
                 "Slots of the workers that answer",
                 alive.stream().mapToInt(ClusterStatus.Worker::slots).sum());
+        gauge("slots_wanted", "Slots that open runs could use now", slotsWanted);
         gauges(
                 "runs",
                 "Runs in each state",

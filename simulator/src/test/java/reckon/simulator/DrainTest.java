@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,19 @@ class DrainTest {
                 .run();
         assertThat(night.simulation.workers()).hasSize(MACHINES - 1);
         assertThat(night.redoneShare() > 0).isEqualTo(isRedone);
+    }
+
+    @Test
+    void theSlotsWantedAreTheTasksThatCouldRunNow() {
+        var plan = new PlanBuilder();
+        plan.stage(3, 60, plan.hash(plan.stage(5 * MACHINES, 10), 3, 1_000_000));
+        List<Integer> wanted = new ArrayList<>();
+        var night = new Scenario(CLUSTER, plan.build(), 1);
+        for (int second : new int[] {5, 80}) {
+            night.at(second, s -> s.leader().schedule(it -> wanted.add(it.slotsWanted())));
+        }
+        night.run();
+        assertThat(wanted).containsExactly(5 * MACHINES, 3);
     }
 
     /** The durable copy has only one of the two edges, so it cannot stand in for the worker that leaves. */

@@ -83,6 +83,7 @@ class WebPageTest {
                     .contains(
                             "reckon_leader 1",
                             "reckon_workers_alive 1",
+                            "reckon_slots_wanted 0",
                             "reckon_series_last{series=\"S\\\"1\"} 1",
                             "reckon_runs{state=\"published\"} 1");
             assertThat(render(address, token, "run/" + Client.encode(KEY)))
