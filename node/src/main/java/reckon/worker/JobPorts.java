@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.exchange.Page;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -39,13 +40,18 @@ record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integ
 
     @Override
     public void send(int edge, int partition, byte[] page, int rows) {
+        byte[] kept = job.outgrowsMemory(edge)
+                ? packers.computeIfAbsent(edge, _ -> new PagePacker()).pack(page)
+                : page;
+        job.add(edge, partition, keep(edge, partition, kept), rows);
+    }
+
+    /** Stores a page as it is. */
+    Page keep(int edge, int partition, byte[] page) {
         String group = groups.computeIfAbsent(edge, id -> groupOf(job.run(), id));
-        Page stored = job.outgrowsMemory(edge)
-                ? store.putOnDisk(
-                        (group + "." + (long) partition * BANDS / job.partitions(edge)).intern(),
-                        packers.computeIfAbsent(edge, _ -> new PagePacker()).pack(page))
+        return job.outgrowsMemory(edge)
+                ? store.putOnDisk((group + "." + (long) partition * BANDS / job.partitions(edge)).intern(), page)
                 : store.put(group, page);
-        job.add(edge, partition, stored, rows);
     }
 
     @Override

@@ -81,14 +81,16 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService taskThreads;
     private final ThreadPoolExecutor uploads;
     private final ExecutorService smallUploads = threads("small-upload", 1);
-    private final ExecutorService foldThreads;
+    private final ExecutorService checkpoints = threads("checkpoint", 2);
+ private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private final Map<Job, Thread> executing = new ConcurrentHashMap<>();
     private final WorkerNode.Handler handler;
     private final TaskRunner runner;
     private final PageStore store;
-    private final Transport transport;
+    private final ShelvedBlocks shelved;
+ private final Transport transport;
     private final BlockTraffic traffic;
     private final Gauges gauges;
     private final DiskProbe probe;
@@ -117,7 +119,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         uploads = threads("upload", settings.slots());
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         plans = new RunPlans(Runtime.getRuntime().maxMemory() / PLANS_SHARE, room.folder(), chores);
-        stuckTasks = new StuckTasks<>(settings.slots());
+        shelved = new ShelvedBlocks(store, room.folder());
+ stuckTasks = new StuckTasks<>(settings.slots());
         gauges = new Gauges(settings.slots(), System::nanoTime);
         probe = new DiskProbe(room.folder(), gauges);
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
@@ -307,6 +310,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
         RunPlans.Plan plan = Objects.requireNonNull(works.get(job.run()));
         taskThreads.execute(() -> attempt(job, () -> {
             long startMillis = nowMillis();
+            Order.Restore stored = job.restore().orElse(null);
+            if (stored != null) {
+                TaskReport report = shelved.restore(job, stored, plan.work());
+                onCore(now -> core.finished(job, report, now - startMillis, now));
+                return;
+            }
             String attempt = "a" + Long.toHexString(job.attempt());
             Computed computed;
             executing.put(job, Thread.currentThread());
@@ -334,7 +343,13 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void store(Checkpoint checkpoint) {
-        onCore(now -> core.stored(checkpoint, null, 0, now));
+        RunPlans.Plan plan = Objects.requireNonNull(works.get(checkpoint.run()));
+        long askedNanos = System.nanoTime();
+        checkpoints.execute(() -> {
+            long startMillis = nowMillis();
+            String place = shelved.store(checkpoint, plan::work, askedNanos).orElse(null);
+            onCore(now -> core.stored(checkpoint, place, now - startMillis, now));
+        });
     }
 
     @Override
@@ -405,8 +420,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     private void failed(Job job, Kind kind, String cause, Throwable error) {
-        if (!job.isCancelled()) {
-            LOG.warn("Run {}: task {} of stage {} failed: {}", job.run(), job.task(), job.stage(), cause, error);
+        if (!job.isCancelled() && job.restore().isEmpty()) { LOG.warn("Run {}: task {} of stage {} failed: {}", job.run(), job.task(), job.stage(), cause, error);
         }
         onCore(now -> core.failed(job, kind, cause, now));
     }
@@ -516,7 +530,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         fallSilent();
         measuring.shutdownNow();
         transport.close();
-        List.of(sender, chores, examiner, taskThreads, foldThreads, uploads, smallUploads)
+        List.of(sender, chores, examiner, taskThreads, foldThreads, uploads, smallUploads, checkpoints)
                 .forEach(ExecutorService::shutdown);
         try {
             return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)

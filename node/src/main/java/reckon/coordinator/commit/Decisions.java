@@ -43,6 +43,11 @@ public final class Decisions {
         this.scratch = scratch;
     }
 
+    /** A local folder for small files. */
+    public Path scratch() {
+        return scratch;
+    }
+
     public void fail(String runId, int execution, String error, RunStatus.Figures figures) {
         failedPlans.note(runId);
         host.post((machine, now) -> machine.fail(runId, execution, error, Json.TEXT.writeValueAsString(figures), now));

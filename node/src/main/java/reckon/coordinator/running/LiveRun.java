@@ -1,5 +1,10 @@
 package reckon.coordinator.running;
 
+import reckon.sql.text.Fragment;
+import reckon.sql.lower.Clock;
+import reckon.planner.Rule;
+import reckon.api.PipelineRequest;
+import reckon.checkpoint.ShelvedRun;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -77,7 +82,17 @@ final class LiveRun implements HostedRun {
 
     @Override
     public StoredWork storedWork() {
-        return StoredWork.NONE;
+        // A run that is made again is held to its record, so it reads its input.
+        return active.run().state().isCommitted()
+                ? StoredWork.NONE
+                : new ShelvedRun(stages(), settings(), this::sharesNoWork, decisions.scratch(), schedulersThread);
+    }
+
+    /** Once it is bound, the clock is a constant like any other, so only the text shows which stages might rest on it. */
+    private boolean sharesNoWork() {
+        PipelineRequest request = active.plan().request();
+        return request.without().contains(Rule.REUSE.label()) || request.plan().equals("naive")
+                || Clock.isMentioned(Fragment.of(request.sql()));
     }
 
     @Override

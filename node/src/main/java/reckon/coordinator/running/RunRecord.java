@@ -34,9 +34,11 @@ public record RunRecord(
                 .toList();
         List<Analysis.Times> times = Lists.map(
                 stages, stage -> new Analysis.Times(stage.startMillis(), stage.endMillis(), stage.taskSeconds()));
+        List<Analysis.Stored> stored = Lists.map(
+                view.stages(), stage -> new Analysis.Stored(stage.reused(), stage.stored(), stage.storedBytes()));
         return new RunDetail(
                 plan,
-                made == null ? null : Analysis.of(plan, made, times, revisions, passedOver),
+                made == null ? null : Analysis.of(plan, made, times, stored, revisions, passedOver),
                 sinceSubmit(takenMillis),
                 stages,
                 bars);

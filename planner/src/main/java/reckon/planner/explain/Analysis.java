@@ -33,6 +33,12 @@ public record Analysis(
             int tasks,
             String how) {}
 
+    /**
+     * @param reusedTasks those that stored work has spared
+     * @param tasks those whose output the present leader has had stored
+     */
+    public record Stored(@JsonProperty("reused_tasks") int reusedTasks, int tasks, long bytes) {}
+
     /** @param spilledBytes what its tasks wrote to disk for lack of memory */
     public record StageLine(
             int id,
@@ -41,7 +47,7 @@ public record Analysis(
             int finished,
             Times times,
             @JsonProperty("estimated_task_seconds") double estimatedTaskSeconds,
-            @JsonProperty("spilled_bytes") long spilledBytes) {}
+            @JsonProperty("spilled_bytes") long spilledBytes, Stored stored) {}
 
     /** In milliseconds since the submission, and -1 for what has not happened. The seconds are over all attempts. */
     public record Times(
@@ -63,18 +69,18 @@ public record Analysis(
             @JsonProperty("heaviest_rows") long heaviestRows) {}
 
     /**
-     * @param times by stage
+     * @param times by stage, as is {@code stored}
      * @param passedOver the surprises for which no better plan was found
      */
     public static Analysis of(
-            Explanation plan, Made made, List<Times> times, List<Revision> revisions, List<String> passedOver) {
+            Explanation plan, Made made, List<Times> times, List<Stored> stored, List<Revision> revisions, List<String> passedOver) {
         return new Analysis(
                 Lists.join(
                         Lists.map(revisions, Analysis::decision),
                         Lists.map(
                                 passedOver, cause -> new Decision(false, cause, "No other plan was clearly quicker."))),
                 Lists.map(plan.operators(), operator -> line(operator, plan, made)),
-                Lists.map(plan.stages(), stage -> line(stage, times.get(stage.id()), made)),
+                Lists.map(plan.stages(), stage -> line(stage, times.get(stage.id()), stored.get(stage.id()), made)),
                 Lists.map(plan.edges(), edge -> line(edge, made.edges().get(edge.id()))),
                 made.scratch());
     }
@@ -115,7 +121,7 @@ public record Analysis(
                 operator.how());
     }
 
-    private static StageLine line(Explanation.StageLine stage, Times times, Made made) {
+    private static StageLine line(Explanation.StageLine stage, Times times, Stored stored, Made made) {
         return new StageLine(
                 stage.id(),
                 stage.name(),
@@ -123,7 +129,7 @@ public record Analysis(
                 made.finished().get(stage.id()),
                 times,
                 stage.tasks() * stage.taskSeconds(),
-                made.spilledBytes().get(stage.id()));
+                made.spilledBytes().get(stage.id()), stored);
     }
 
     private static EdgeLine line(Explanation.EdgeLine edge, Made.Flow flow) {

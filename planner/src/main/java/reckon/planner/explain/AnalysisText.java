@@ -22,7 +22,7 @@ final class AnalysisText {
                 Lists.map(analysis.operators(), AnalysisText::row));
         tables.section(
                 "Stages",
-                List.of("stage", "tasks", "from", "to", "estimate", "work", "spilled", "does"),
+                List.of("stage", "tasks", "from", "to", "estimate", "work", "spilled", "reused", "stored", "does"),
                 Lists.map(analysis.stages(), AnalysisText::row));
         tables.section(
                 "Edges",
@@ -65,6 +65,8 @@ final class AnalysisText {
                 seconds(stage.estimatedTaskSeconds()),
                 seconds(stage.times().taskSeconds()),
                 bytes(stage.spilledBytes()),
+                stage.stored().reusedTasks() == 0 ? "" : Integer.toString(stage.stored().reusedTasks()),
+                stage.stored().tasks() == 0 ? "" : stage.stored().tasks() + " in " + bytes(stage.stored().bytes()),
                 stage.name());
     }
 
