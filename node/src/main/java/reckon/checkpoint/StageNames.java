@@ -78,8 +78,7 @@ public final class StageNames {
     private NamedStage add(Stage stage) {
         boolean isOfThisRun = isPrivate || sources(stage).anyMatch(StageNames::isOfOneRun);
         List<String> steps = Lists.map(stage.steps(), Stage.Step::name);
-        Name name = Name.of(
-                shelf.scope(),
+        Name name = shelf.name(
                 new Parts(isOfThisRun ? settings.runId() : "", stage.tasks(), stage.splits(), stage.steps()),
                 part -> withoutIds(part, steps));
         List<Integer> sent = sinks(stage)

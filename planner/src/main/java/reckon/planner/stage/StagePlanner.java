@@ -36,7 +36,8 @@ public final class StagePlanner {
         context = draft.context();
         operators = draft.operators();
         needs = draft.needs();
-        groups = StageCutter.cut(context.graph(), needs, options.cluster());
+        List<List<Node>> whole = StageCutter.cut(context.graph(), needs, options.cluster());
+        groups = options.enabled(Rule.REUSE) ? StorableFronts.apart(whole, context.graph(), needs) : whole;
         writer = write(StageWriter.Sizes.PLANNED, options.cluster());
     }
 
