@@ -76,7 +76,8 @@ public final class ShelvedRun implements StoredWork {
                 LOOKS_AT_ONCE,
                 stage -> new Stage(
                         stage,
-                        new StoredStage(shelf, stage).find(plan.stages().get(stage.id()).tasks())));
+                        new StoredStage(shelf, stage)
+                                .find(plan.stages().get(stage.id()).tasks())));
         return new Found(stages, Parallel.await(tally).orElse(null));
     }
 

@@ -89,7 +89,8 @@ public final class StageNames {
                 .flatMap(rel -> rel instanceof Rel.Receive receive ? Stream.of(receive.edge()) : Stream.empty())
                 .distinct()
                 .toList();
-        return new NamedStage(stage.id(), name.sha256(), received, sent, stage.source().orElse(0));
+        return new NamedStage(
+                stage.id(), name.sha256(), received, sent, stage.source().orElse(0));
     }
 
     /** History is judged anew by each run, and a path on workers' own disks does not say whose copy is meant. */
@@ -123,7 +124,8 @@ public final class StageNames {
 
     private Name version(int source) {
         return versions.computeIfAbsent(
-                source, _ -> SourceVersion.of(shelf, settings.input(), plan.sources().get(source)));
+                source,
+                _ -> SourceVersion.of(shelf, settings.input(), plan.sources().get(source)));
     }
 
     private Stream<Source> sources(Stage stage) {

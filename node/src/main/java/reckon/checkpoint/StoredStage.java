@@ -96,7 +96,10 @@ public final class StoredStage {
                 .sum());
         for (Checkpoint.Part part : parts) {
             byte[] page = reader.apply(part.page());
-            chunk.putInt(part.output()).putInt(part.partition()).putInt(page.length).put(page);
+            chunk.putInt(part.output())
+                    .putInt(part.partition())
+                    .putInt(page.length)
+                    .put(page);
         }
         return chunk.array();
     }
@@ -104,7 +107,8 @@ public final class StoredStage {
     /** Hands over the task's pages in their order, and returns its result. At a miss it fails, perhaps after some pages. */
     public Result restore(int task, String place, Pages pages, BooleanSupplier isCancelled) {
         Map<Name, Entry> index = shelf.index(group, List.of(place));
-        Function<Name, Entry> entry = name -> Optional.ofNullable(index.get(name)).orElseThrow(StoredStage::miss);
+        Function<Name, Entry> entry =
+                name -> Optional.ofNullable(index.get(name)).orElseThrow(StoredStage::miss);
         Head head = headOf(shelf.read(group, List.of(entry.apply(name(task, Kind.HEAD, 0))))
                 .next()
                 .orElseThrow(StoredStage::miss));
@@ -135,8 +139,8 @@ public final class StoredStage {
 
     void keep(String run, List<Result> results, Path scratch) {
         try (Bundle bundle = shelf.create(group, scratch)) {
-            results.forEach(result ->
-                    bundle.add(name(result.task(), Kind.RESULT, 0), FORMAT.pack(new Head(run, result, 0))));
+            results.forEach(
+                    result -> bundle.add(name(result.task(), Kind.RESULT, 0), FORMAT.pack(new Head(run, result, 0))));
             var _ = bundle.finishOrDrop();
         }
     }

@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.exchange.Page;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;

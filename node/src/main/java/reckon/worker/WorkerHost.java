@@ -82,7 +82,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ThreadPoolExecutor uploads;
     private final ExecutorService smallUploads = threads("small-upload", 1);
     private final ExecutorService checkpoints = threads("checkpoint", 2);
- private final ExecutorService foldThreads;
+    private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private final Map<Job, Thread> executing = new ConcurrentHashMap<>();
@@ -90,7 +90,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final TaskRunner runner;
     private final PageStore store;
     private final ShelvedBlocks shelved;
- private final Transport transport;
+    private final Transport transport;
     private final BlockTraffic traffic;
     private final Gauges gauges;
     private final DiskProbe probe;
@@ -120,7 +120,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         plans = new RunPlans(Runtime.getRuntime().maxMemory() / PLANS_SHARE, room.folder(), chores);
         shelved = new ShelvedBlocks(store, room.folder());
- stuckTasks = new StuckTasks<>(settings.slots());
+        stuckTasks = new StuckTasks<>(settings.slots());
         gauges = new Gauges(settings.slots(), System::nanoTime);
         probe = new DiskProbe(room.folder(), gauges);
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
@@ -420,7 +420,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     private void failed(Job job, Kind kind, String cause, Throwable error) {
-        if (!job.isCancelled() && job.restore().isEmpty()) { LOG.warn("Run {}: task {} of stage {} failed: {}", job.run(), job.task(), job.stage(), cause, error);
+        if (!job.isCancelled() && job.restore().isEmpty()) {
+            LOG.warn("Run {}: task {} of stage {} failed: {}", job.run(), job.task(), job.stage(), cause, error);
         }
         onCore(now -> core.failed(job, kind, cause, now));
     }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import reckon.plan.Lists;
+import reckon.plan.Scanned;
+import reckon.protocol.Result;
 import reckon.schedule.policy.CheckpointPrice;
 import reckon.schedule.policy.CheckpointPrice.Occasion;
 
@@ -12,6 +14,9 @@ import reckon.schedule.policy.CheckpointPrice.Occasion;
  * that of all before it, back to the input or to a stage that is stored.
  */
 final class Cut {
+    /** Of one slot among the many that share a link. */
+    private static final double SLOW_FETCH_BYTES_A_MILLISECOND = 10_000;
+
     private final Run run;
     private final boolean[] isWorthIt;
     private final double[] behindMillis;
@@ -54,7 +59,13 @@ final class Cut {
         if (task.finished == null) {
             return 0;
         }
-        return (double) (task.origin == null ? task.finished : task.origin.result()).millis();
+        Result result = task.origin == null ? task.finished : task.origin.result();
+        // Its rows are stored already, so it would not fetch its input again.
+        long sparedBytes = result.report().scans().stream()
+                .filter(Scanned::isShelved)
+                .mapToLong(Scanned::fetchedBytes)
+                .sum();
+        return Math.max(0, (double) result.millis() - sparedBytes / SLOW_FETCH_BYTES_A_MILLISECOND);
     }
 
     /** A streamed edge has forgotten its blocks. */

@@ -1,16 +1,13 @@
 package reckon.coordinator.running;
 
-import reckon.sql.text.Fragment;
-import reckon.sql.lower.Clock;
-import reckon.planner.Rule;
-import reckon.api.PipelineRequest;
-import reckon.checkpoint.ShelvedRun;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.PipelineRequest;
+import reckon.checkpoint.ShelvedRun;
 import reckon.coordinator.commit.Decisions;
 import reckon.coordinator.records.ActiveRun;
 import reckon.coordinator.records.AdmittedPlan;
@@ -18,12 +15,15 @@ import reckon.input.Parallel;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
+import reckon.planner.Rule;
 import reckon.planner.revise.ChecksAlone;
 import reckon.schedule.RunFigures;
 import reckon.schedule.Scheduler;
 import reckon.schedule.StoredWork;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
+import reckon.sql.lower.Clock;
+import reckon.sql.text.Fragment;
 
 /** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
 final class LiveRun implements HostedRun {
@@ -91,7 +91,8 @@ final class LiveRun implements HostedRun {
     /** Once it is bound, the clock is a constant like any other, so only the text shows which stages might rest on it. */
     private boolean sharesNoWork() {
         PipelineRequest request = active.plan().request();
-        return request.without().contains(Rule.REUSE.label()) || request.plan().equals("naive")
+        return request.without().contains(Rule.REUSE.label())
+                || request.plan().equals("naive")
                 || Clock.isMentioned(Fragment.of(request.sql()));
     }
 

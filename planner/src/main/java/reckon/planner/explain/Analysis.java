@@ -47,7 +47,8 @@ public record Analysis(
             int finished,
             Times times,
             @JsonProperty("estimated_task_seconds") double estimatedTaskSeconds,
-            @JsonProperty("spilled_bytes") long spilledBytes, Stored stored) {}
+            @JsonProperty("spilled_bytes") long spilledBytes,
+            Stored stored) {}
 
     /** In milliseconds since the submission, and -1 for what has not happened. The seconds are over all attempts. */
     public record Times(
@@ -73,7 +74,12 @@ public record Analysis(
      * @param passedOver the surprises for which no better plan was found
      */
     public static Analysis of(
-            Explanation plan, Made made, List<Times> times, List<Stored> stored, List<Revision> revisions, List<String> passedOver) {
+            Explanation plan,
+            Made made,
+            List<Times> times,
+            List<Stored> stored,
+            List<Revision> revisions,
+            List<String> passedOver) {
         return new Analysis(
                 Lists.join(
                         Lists.map(revisions, Analysis::decision),
@@ -129,7 +135,8 @@ public record Analysis(
                 made.finished().get(stage.id()),
                 times,
                 stage.tasks() * stage.taskSeconds(),
-                made.spilledBytes().get(stage.id()), stored);
+                made.spilledBytes().get(stage.id()),
+                stored);
     }
 
     private static EdgeLine line(Explanation.EdgeLine edge, Made.Flow flow) {

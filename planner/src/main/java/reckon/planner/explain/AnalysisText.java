@@ -65,8 +65,12 @@ final class AnalysisText {
                 seconds(stage.estimatedTaskSeconds()),
                 seconds(stage.times().taskSeconds()),
                 bytes(stage.spilledBytes()),
-                stage.stored().reusedTasks() == 0 ? "" : Integer.toString(stage.stored().reusedTasks()),
-                stage.stored().tasks() == 0 ? "" : stage.stored().tasks() + " in " + bytes(stage.stored().bytes()),
+                stage.stored().reusedTasks() == 0
+                        ? ""
+                        : Integer.toString(stage.stored().reusedTasks()),
+                stage.stored().tasks() == 0
+                        ? ""
+                        : stage.stored().tasks() + " in " + bytes(stage.stored().bytes()),
                 stage.name());
     }
 
