@@ -5,7 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -72,7 +74,7 @@ final class Dealing {
 
     private boolean serve(Slot slot) {
         for (List<Integer> batch = take(); !batch.isEmpty(); batch = take()) {
-            List<Integer> left = new ArrayList<>(batch);
+            NavigableSet<Integer> left = new TreeSet<>(batch);
             try {
                 Optional<List<Preparation.Outcome>> outcomes = slot.prepare(Pins.only(files.source, batch));
                 if (outcomes.isEmpty()) {
@@ -118,7 +120,7 @@ final class Dealing {
         return batch.stream().sorted().toList();
     }
 
-    private synchronized void giveBack(List<Integer> left) {
+    private synchronized void giveBack(NavigableSet<Integer> left) {
         for (int file : left.reversed()) {
             waiting.addFirst(file);
             waitingBytes += bytesOf(file);
