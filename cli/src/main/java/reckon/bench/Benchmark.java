@@ -40,7 +40,7 @@ public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String>
                 fault.map(planned -> planned.targets(cluster)).orElse(List.of());
         Path printed = cluster.folder().resolve("printed.json");
         // Or every night but the first would find its rows stored.
-        Shelf.of(cluster.warehouse(), "").clear();
+        Shelf.whole(cluster.warehouse()).clear();
         double cpuBefore = cpuSeconds();
         long startNanos = System.nanoTime();
         ProcessBuilder command = Installation.reckon(wrapper, arguments);

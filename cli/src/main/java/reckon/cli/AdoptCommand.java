@@ -79,6 +79,10 @@ final class AdoptCommand implements Callable<Integer> {
     @Option(names = "--input-on-workers", description = "As for run. Needs --expect.")
     boolean inputOnWorkers;
 
+    @Option(names = "--project", paramLabel = "NAME", description = "The project, if no run or token tells.")
+    @Nullable
+    String project;
+
     @Mixin
     ClusterOptions cluster;
 
@@ -94,6 +98,7 @@ final class AdoptCommand implements Callable<Integer> {
                 .put("input", input == null ? "" : PipelineFile.absolute(input))
                 .put("input_on_workers", inputOnWorkers)
                 .put("time_zone", timeZone)
+                .put("project", project)
                 .putPOJO("variables", variables)
                 .putPOJO("mounts", PipelineFile.placesOf(mounts))
                 .putPOJO("expect", expect == null ? null : ExpectedList.read(expect));

@@ -78,6 +78,23 @@ final class IndexCommand {
     }
 
     @Command(
+            name = "start",
+            description =
+                    "Lets an index begin without claims, although its name is in use inside or outside a project.")
+    int start(
+            @Parameters(paramLabel = "NAME", description = "The index, as PROJECT/NAME if it is a project's.")
+                    String name,
+            @Mixin ClusterOptions cluster,
+            @Mixin Printer printer)
+            throws IOException {
+        JsonNode reply = cluster.with(
+                ClusterOptions.PATIENCE,
+                client -> client.post("/v1/indexes/" + Client.encode(name) + "/start", Map.of()));
+        printer.print(reply, () -> name + " is an index of its own, and knows no other's claims.");
+        return Main.DONE;
+    }
+
+    @Command(
             name = "forget",
             description = "Deletes claims, so that their keys can be billed again.",
             sortOptions = false)

@@ -70,8 +70,12 @@ final class PipelineFile {
     }
 
     String absoluteInput() {
-        InputPlace.check(input);
-        return absolute(input);
+        return checkedPlace(input);
+    }
+
+    static String checkedPlace(String place) {
+        InputPlace.check(place);
+        return absolute(place);
     }
 
     static SortedMap<String, String> placesOf(List<String> mounts) {

@@ -95,6 +95,12 @@ final class PlanningOptions {
                     "Refuse the run if the series stands before N, as it does after an older backup was restored.")
     Map<String, Long> lastSeen = new TreeMap<>();
 
+    @Option(
+            names = "--project",
+            paramLabel = "NAME",
+            description = "The project to try or explain it in, if no key or token tells.")
+    String project = Project.NONE;
+
     /** Plans in this process, for a cluster that need not exist. Earlier runs are those of the user's own cluster. */
     <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
         return here(LocalCluster.ofUser().warehouse(), cluster, work);
@@ -104,7 +110,7 @@ final class PlanningOptions {
         PipelineRequest request = request(null, null, Waivers.NONE);
         try (LocalSite site = new LocalSite()) {
             Catalog catalog = Catalog.shared(site, request.root(), warehouse);
-            PublishedView published = PublishedView.of(Warehouse.open(warehouse), replaces);
+            PublishedView published = PublishedView.of(Warehouse.open(warehouse), project, replaces);
             return Planning.with(request, Instant.now(), catalog, site, published, cluster, work);
         }
     }
@@ -141,6 +147,6 @@ final class PlanningOptions {
                 PipelineFile.placesOf(pipeline.mounts),
                 waivers.dropKeys(),
                 waivers.allowStale(),
-                Project.NONE);
+                project);
     }
 }

@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 import reckon.client.Client;
 import reckon.client.UnknownOutcomeException;
 import reckon.plan.Plural;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;
@@ -47,6 +48,12 @@ final class PrepareCommand implements Callable<Integer> {
             paramLabel = "SECONDS",
             description = "With --watch, the pause before it looks again. Default: ${DEFAULT-VALUE}.")
     int everySeconds = 30;
+
+    @Option(
+            names = "--project",
+            paramLabel = "NAME",
+            description = "The project of the night's key. A project's token needs none.")
+    String project = Project.NONE;
 
     @Mixin
     ClusterOptions cluster;
@@ -124,6 +131,7 @@ final class PrepareCommand implements Callable<Integer> {
         PlanningOptions options = new PlanningOptions();
         options.pipeline = pipeline;
         options.expect = expect;
+        options.project = project;
         return client.post("/v1/prepare", options.request(null, null, Waivers.NONE));
     }
 

@@ -17,7 +17,18 @@ final class ProgressDisplay implements Consumer<JsonNode>, AutoCloseable {
     private final boolean terminal =
             Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     private final long startNanos = System.nanoTime();
+    private final Duration silence;
     private long nextLogNanos = startNanos;
+    private boolean isDrawn;
+
+    ProgressDisplay() {
+        this(Duration.ZERO);
+    }
+
+    /** @param silence work that ends within it shows nothing */
+    ProgressDisplay(Duration silence) {
+        this.silence = silence;
+    }
 
     @Override
     public void accept(JsonNode run) {
@@ -29,6 +40,10 @@ final class ProgressDisplay implements Consumer<JsonNode>, AutoCloseable {
     /** @param progress from 0 to 1 */
     void show(double progress, String step) {
         long now = System.nanoTime();
+        if (now - startNanos < silence.toNanos()) {
+            return;
+        }
+        isDrawn = true;
         int filled = (int) (progress * BAR_WIDTH);
         String line = String.format(
                 Locale.ROOT,
@@ -48,7 +63,7 @@ final class ProgressDisplay implements Consumer<JsonNode>, AutoCloseable {
 
     @Override
     public void close() {
-        if (terminal) {
+        if (terminal && isDrawn) {
             System.err.print(CLEAR_LINE);
         }
     }

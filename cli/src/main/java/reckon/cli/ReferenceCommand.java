@@ -17,6 +17,7 @@ import reckon.coordinator.planning.PublishedView;
 import reckon.local.Layout;
 import reckon.plan.Mounts;
 import reckon.plan.Plural;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.index.IndexHistory.Waivers;
@@ -57,6 +58,9 @@ final class ReferenceCommand implements Callable<Integer> {
     @Nullable
     String replaces;
 
+    @Option(names = "--project", paramLabel = "NAME", description = "The project whose runs and indexes it reads.")
+    String project = Project.NONE;
+
     @Option(names = "--allow-duplicates", description = "As for run.")
     boolean allowDuplicates;
 
@@ -95,7 +99,7 @@ final class ReferenceCommand implements Callable<Integer> {
                 Runtime.getRuntime().availableProcessors(),
                 keepViews);
         String sql = RejectTable.addTo(pipeline.sql(), maxRejects);
-        Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, replaces));
+        Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, project, replaces));
         List<String> tables;
         try (ReferenceInput input = new ReferenceInput(
                 new Mounts(Path.of(pipeline.input).toRealPath().toString(), PipelineFile.placesOf(pipeline.mounts)),
@@ -130,6 +134,7 @@ final class ReferenceCommand implements Callable<Integer> {
         PlanningOptions planning = new PlanningOptions();
         planning.pipeline = pipeline;
         planning.replaces = replaces;
+        planning.project = project;
         planning.expect = expect;
         planning.allowGaps = true;
 

@@ -18,12 +18,17 @@ import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
 import reckon.plan.Comparisons;
 import reckon.plan.Plural;
+import reckon.plan.Trials;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "status", description = "Shows the nodes, the runs and the series.")
 final class StatusCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final int MOST_TROUBLES = 3;
+
+    /** The trials that are shown only while they run, by the prefixes of their keys. */
+    private static final Map<String, String> SIDE_RUNS =
+            Map.of(Comparisons.KEY_PREFIX, "(a comparison) ", Trials.QUERY_PREFIX, "(a query) ");
 
     @Mixin
     ClusterOptions cluster;
@@ -91,7 +96,7 @@ final class StatusCommand implements Callable<Integer> {
         lines.add("Runs");
         view.runs()
                 .valueStream()
-                .filter(run -> !(isComparison(run) && Client.hasEnded(run)))
+                .filter(run -> !(SIDE_RUNS.containsKey(kindOf(run)) && Client.hasEnded(run)))
                 .forEach(run -> lines.add(String.format(
                         Locale.ROOT,
                         "  %-24s %-10s %3.0f%%  %s",
@@ -151,13 +156,14 @@ final class StatusCommand implements Callable<Integer> {
         return lines;
     }
 
-    private static boolean isComparison(JsonNode run) {
-        return run.path("trial").asBoolean(false) && run.path("key").asString().startsWith(Comparisons.KEY_PREFIX);
+    private static String kindOf(JsonNode run) {
+        String key = run.path("key").asString();
+        return run.path("trial").asBoolean(false) ? Trials.kindOf(key.substring(key.indexOf('/') + 1)) : "";
     }
 
     private static String termsOf(JsonNode run) {
         String priority = run.path("priority").asString("normal");
-        String kind = isComparison(run) ? "(a comparison) " : "(a trial: its numbers are not real) ";
+        String kind = SIDE_RUNS.getOrDefault(kindOf(run), "(a trial: its numbers are not real) ");
         return (run.path("trial").asBoolean(false) ? kind : "")
                 + (priority.equals("normal") ? "" : "(" + priority + " priority) ");
     }

@@ -3,6 +3,8 @@ package reckon.cli;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,14 +29,17 @@ final class TokenCommand {
                             paramLabel = "reader|analyst|submitter|operator",
                             description = "What it may do.")
                     String role,
+            @Option(names = "--project", paramLabel = "NAME", description = "The only project in which it acts.")
+                    @Nullable
+                    String project,
             @Mixin ClusterOptions cluster,
             @Mixin Printer printer)
             throws IOException {
         String secret = Tokens.draw();
-        JsonNode created = cluster.with(
-                ClusterOptions.PATIENCE,
-                client -> client.post(
-                        PATH + "/" + Client.encode(name), Map.of("role", role, "sha256", Sha256.of(secret))));
+        Map<String, String> wish = new TreeMap<>(Map.of("role", role, "sha256", Sha256.of(secret)));
+        wish.compute("project", (_, _) -> project);
+        JsonNode created =
+                cluster.with(ClusterOptions.PATIENCE, client -> client.post(PATH + "/" + Client.encode(name), wish));
         printer.print(((ObjectNode) created).put("token", secret), () -> secret);
         return Main.DONE;
     }
@@ -70,10 +75,13 @@ final class TokenCommand {
     private static String lineOf(JsonNode token) {
         return String.format(
                 Locale.ROOT,
-                "%-24s %-10s made %s%s",
+                "%-24s %-10s made %s%s%s",
                 token.path("name").asString(),
                 token.path("role").asString(),
                 token.path("created").asString(),
+                token.has("project")
+                        ? ", in the project " + token.path("project").asString()
+                        : "",
                 token.path("revoked").asBoolean() ? ", revoked" : "");
     }
 }

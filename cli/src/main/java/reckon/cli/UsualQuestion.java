@@ -54,7 +54,7 @@ final class UsualQuestion {
         List<String> name = words.subList(0, words.size() - 1);
         if (role != null) {
             return name.equals(List.of("token", "create"))
-                    ? Optional.of(() -> new TokenCommand().create(words.getLast(), role, cluster, printer))
+                    ? Optional.of(() -> new TokenCommand().create(words.getLast(), role, null, cluster, printer))
                     : Optional.empty();
         }
         if (name.equals(List.of("token", "revoke"))) {

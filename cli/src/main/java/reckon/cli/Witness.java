@@ -22,6 +22,7 @@ import reckon.client.Notes;
 import reckon.client.Notes.Note;
 import reckon.local.LocalCluster;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.index.AdoptAdvice;
 import tools.jackson.databind.JsonNode;
@@ -51,13 +52,14 @@ final class Witness {
         this.client = client;
         this.request = request;
         key = String.valueOf(request.key());
-        standing = standingOf(client);
+        standing = standingOf(client, key);
         try {
             localFolder = cluster.local().map(LocalCluster::folder);
             if (cluster.cluster == null) {
                 refuseIfAnotherWasMeant();
             }
-            known = notes.named(namesOf(standing));
+            String prefix = Project.prefixOf(standing.path("project").asString(Project.NONE));
+            known = Lists.map(notes.named(namesOf(standing)), note -> note.under(prefix));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -87,8 +89,8 @@ final class Witness {
         return run;
     }
 
-    private static JsonNode standingOf(Client client) {
-        return client.get("/v1/series").orElse(MissingNode.getInstance());
+    private static JsonNode standingOf(Client client, String key) {
+        return client.get("/v1/series?key=" + Client.encode(key)).orElse(MissingNode.getInstance());
     }
 
     /** A warehouse keeps its id when it is restored, and a cluster that is set up afresh keeps its addresses. */
@@ -148,7 +150,7 @@ final class Witness {
                 throw new IOException("there is no home folder");
             }
             // A new cluster may have got its warehouse only now.
-            List<String> names = namesOf(standing.has("warehouse_id") ? standing : standingOf(client));
+            List<String> names = namesOf(standing.has("warehouse_id") ? standing : standingOf(client, key));
             notes.add(names, localFolder.map(Path::toString).orElse(String.valueOf(cluster.cluster)), key, last);
         } catch (IOException | ReckonException | NoMajorityException e) {
             Printer.printError("warning: the run is published, but this client cannot note that in " + notes.folder()

@@ -86,6 +86,12 @@ public final class Client {
                 get(admission).ifPresent(onAdmission);
             }
         });
+        return follow(run, onProgress);
+    }
+
+    /** Waits for the end of a run that has been admitted, and returns its last status. */
+    public JsonNode follow(JsonNode admitted, Consumer<JsonNode> onProgress) {
+        JsonNode run = admitted;
         while (!hasEnded(run)) {
             onProgress.accept(run);
             // By id, since another client may start the key again as soon as this run has failed.
@@ -110,7 +116,8 @@ public final class Client {
         return post(path, body, _ -> {});
     }
 
-    private JsonNode post(String path, Object body, Consumer<JsonNode> meanwhile) {
+    /** @param meanwhile is given each answer that says "not yet" */
+    public JsonNode post(String path, Object body, Consumer<JsonNode> meanwhile) {
         return call(withTicket(path), body, meanwhile)
                 .orElseThrow(
                         () -> new ReckonException(ReckonException.Kind.USAGE, path + " is unknown to this cluster"));

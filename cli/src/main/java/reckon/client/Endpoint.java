@@ -20,11 +20,13 @@ import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import reckon.api.Hop;
 import reckon.api.Https;
+import reckon.api.Route;
 import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BinaryNode;
 
 /** Single requests to one coordinator. HttpURLConnection, because it starts a quarter second sooner than HttpClient. */
 public final class Endpoint {
@@ -141,7 +143,12 @@ public final class Endpoint {
         }
         int status = connection.getResponseCode();
         try (InputStream response = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-            return new Response(status, QuickJson.read(response == null ? new byte[0] : response.readAllBytes()));
+            byte[] bytes = response == null ? new byte[0] : response.readAllBytes();
+            return new Response(
+                    status,
+                    Route.Page.BYTES.equals(connection.getContentType())
+                            ? BinaryNode.valueOf(bytes)
+                            : QuickJson.read(bytes));
         } catch (JacksonException e) {
             throw new IOException(address + " did not answer as a coordinator does", e);
         }

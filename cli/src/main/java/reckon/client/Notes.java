@@ -34,7 +34,14 @@ public record Notes(Path folder) {
      * @param key of the latest run
      * @param series the last number of each. The series that moved most recently comes last.
      */
-    public record Note(Path file, String cluster, String key, SequencedMap<String, Long> series) {}
+    public record Note(Path file, String cluster, String key, SequencedMap<String, Long> series) {
+        /** With only the series whose names begin so. */
+        public Note under(String prefix) {
+            SequencedMap<String, Long> own = new LinkedHashMap<>(series);
+            own.keySet().removeIf(name -> !name.startsWith(prefix));
+            return new Note(file, cluster, key, own);
+        }
+    }
 
     /** Those that exist. */
     public List<Note> named(List<String> names) throws IOException {

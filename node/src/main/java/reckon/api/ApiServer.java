@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 import reckon.commit.RecoveryNeeded;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.TokenRole;
 
@@ -44,7 +45,7 @@ public final class ApiServer implements AutoCloseable {
     private static final int MOST_CONNECTIONS = 1024;
     private static final int READING_SECONDS = 60;
     private static final Duration ELECTION_POLL = Duration.ofMillis(50);
-    private static final Caller STRANGER = new Caller("", TokenRole.READER);
+    private static final Caller STRANGER = new Caller("", TokenRole.READER, Project.NONE);
 
     private record Reply(int status, Object body) {}
 
@@ -164,6 +165,9 @@ public final class ApiServer implements AutoCloseable {
             return caller.isEmpty() ? unknownToken(exchange) : notFound(exchange);
         }
         caller.get().require(Objects.requireNonNull(found.get().role()), exchange.getRequestMethod() + " " + path);
+        if (caller.get().isConfined() && found.get().reach() == Route.Reach.NOTHING) {
+            throw caller.get().refusal(exchange.getRequestMethod() + " " + path + " concerns the whole cluster");
+        }
         long began = System.nanoTime();
         Reply reply = read(new Call(exchange, found.get(), caller.get()));
         // A read can wait for an hour, and must not tell what has happened since its token was revoked.
@@ -253,6 +257,9 @@ public final class ApiServer implements AutoCloseable {
                 .mapToObj(group -> decode(path.group(group)))
                 .toList();
         Request request = new Request(arguments, query(call.exchange()), body, call.caller());
+        if (route.reach() == Route.Reach.OWN_NAMES) {
+            call.caller().requireOwn(request.argument());
+        }
         if (route.method().equals("POST")) {
             request.requireNoOptionInQuery();
         }

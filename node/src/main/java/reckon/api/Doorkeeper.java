@@ -2,12 +2,14 @@ package reckon.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sun.net.httpserver.HttpExchange;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.Optional;
 import reckon.net.Sha256;
+import reckon.plan.Project;
 import reckon.plan.TokenRole;
 import tools.jackson.databind.JsonNode;
 
@@ -16,7 +18,10 @@ final class Doorkeeper {
     /** The route that describes its caller. */
     static final String OWN_TOKEN = "/v1/token";
 
-    record Holder(String name, String role) {}
+    record Holder(
+            String name,
+            String role,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) {}
 
     private final String clusterToken;
     private final Membership membership;
@@ -30,9 +35,12 @@ final class Doorkeeper {
 
     static Route route() {
         return Route.get(
-                OWN_TOKEN,
-                request -> Optional.of(new Holder(
-                        request.caller().name(), request.caller().role().text())));
+                        OWN_TOKEN,
+                        request -> Optional.of(new Holder(
+                                request.caller().name(),
+                                request.caller().role().text(),
+                                request.caller().project())))
+                .inProjects(Route.Reach.OWN_PART);
     }
 
     /** @throws NotLeaderException if that takes a leader, and none answers */
@@ -62,7 +70,8 @@ final class Doorkeeper {
             JsonNode holder = ApiJson.MAPPER.readTree(((Route.Page) answer.body()).content());
             return Optional.of(new Caller(
                     holder.path("name").asString(),
-                    TokenRole.parse(holder.path("role").asString())));
+                    TokenRole.parse(holder.path("role").asString()),
+                    holder.path("project").asString(Project.NONE)));
         }
     }
 

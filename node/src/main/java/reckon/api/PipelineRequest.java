@@ -13,6 +13,7 @@ import reckon.plan.Priority;
 import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A pipeline to run or explain. Only {@code sql} and {@code input} must be given, and {@code key} for a run.
@@ -59,6 +60,9 @@ public record PipelineRequest(
         Boolean dropKeys,
         Boolean allowStale,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) {
+    /** The input of a request that may read no file. Nothing can lie under it. */
+    public static final String NO_INPUT = "/dev/null";
+
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -91,6 +95,13 @@ public record PipelineRequest(
     /** What its paths are relative to, as in {@link Mounts#root}. */
     public String root() {
         return new Mounts(input, mounts).root();
+    }
+
+    public PipelineRequest in(String owner) {
+        return owner.equals(project)
+                ? this
+                : ApiJson.MAPPER.convertValue(
+                        ApiJson.MAPPER.<ObjectNode>valueToTree(this).put("project", owner), PipelineRequest.class);
     }
 
     /** The key whose run it repeats, if there is one. */

@@ -22,6 +22,7 @@ public record Route(
         Pattern path,
         boolean joins,
         @Nullable TokenRole role,
+        Reach reach,
         Duration patience,
         Function<Request, Optional<?>> handler,
         Consumer<Request> announce) {
@@ -31,13 +32,25 @@ public record Route(
                 pattern(path),
                 joins,
                 method.equals("GET") ? TokenRole.READER : TokenRole.OPERATOR,
+                Reach.NOTHING,
                 Duration.ZERO,
                 handler,
                 _ -> {});
     }
 
+    /** What a route lets the token of a project do. */
+    public enum Reach {
+        NOTHING,
+        /** Its first argument is a key or a name, which must be the project's. */
+        OWN_NAMES,
+        /** Its handler keeps to {@link Caller#project}, or tells of no project. */
+        OWN_PART
+    }
+
     /** A response that is already encoded. */
     public record Page(String contentType, byte[] content) {
+        public static final String BYTES = "application/octet-stream";
+
         public static Page json(Object value) {
             return new Page("application/json", ApiJson.MAPPER.writeValueAsBytes(value));
         }
@@ -77,20 +90,24 @@ public record Route(
     }
 
     public Route with(Function<Request, Optional<?>> other) {
-        return new Route(method, path, joins, role, patience, other, announce);
+        return new Route(method, path, joins, role, reach, patience, other, announce);
     }
 
     public Route announcedBy(Consumer<Request> other) {
-        return new Route(method, path, joins, role, patience, handler, other);
+        return new Route(method, path, joins, role, reach, patience, handler, other);
     }
 
     /** @param least null for a route that needs no token */
     public Route openTo(@Nullable TokenRole least) {
-        return new Route(method, path, joins, least, patience, handler, announce);
+        return new Route(method, path, joins, least, reach, patience, handler, announce);
+    }
+
+    public Route inProjects(Reach other) {
+        return new Route(method, path, joins, role, other, patience, handler, announce);
     }
 
     public Route waitingForALeader(Duration longest) {
-        return new Route(method, path, joins, role, longest, handler, announce);
+        return new Route(method, path, joins, role, reach, longest, handler, announce);
     }
 
     private static Pattern pattern(String path) {

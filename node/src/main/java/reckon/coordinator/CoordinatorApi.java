@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.api.Caller;
@@ -25,6 +26,7 @@ import reckon.coordinator.admission.Ticket;
 import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.RecordedAnswers;
+import reckon.coordinator.project.Border;
 import reckon.ledger.Announcement;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
@@ -95,23 +97,18 @@ record CoordinatorApi(
 
     List<Route> routes() {
         RecordedAnswers answers = new RecordedAnswers(majority);
-        return List.of(
+        Stream<Route> withPipelines = Stream.of(
                 Route.post(
-                                "/v1/explain",
-                                request -> Optional.of(leadership
-                                        .get()
-                                        .planner()
-                                        .requests()
-                                        .explain(request.bodyAs(PipelineRequest.class))))
-                        .openTo(TokenRole.ANALYST),
-                Route.post(
-                                "/v1/prepare",
-                                request -> Optional.of(
-                                        leadership.get().preparations().prepare(request.bodyAs(PipelineRequest.class))))
-                        .openTo(TokenRole.SUBMITTER),
+                        "/v1/explain",
+                        request -> Optional.of(
+                                leadership.get().planner().requests().explain(pipelineOf(request)))),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request)))
-                        .announcedBy(this::announce)
-                        .openTo(TokenRole.ANALYST),
+                        .announcedBy(this::announce));
+        Route prepare = Route.post(
+                        "/v1/prepare",
+                        request -> Optional.of(leadership.get().preparations().prepare(pipelineOf(request))))
+                .openTo(TokenRole.SUBMITTER);
+        Stream<Route> byName = Stream.of(
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/analysis", request -> analysis(leadership.get(), request.argument())),
@@ -127,6 +124,15 @@ record CoordinatorApi(
                 answers.once(Route.post(
                         "/v1/series/*/advance",
                         request -> Optional.of(moveSeries(leadership.get(), request, Command.AdvanceSeries::new)))));
+        return Stream.concat(
+                        Stream.concat(withPipelines.map(route -> route.openTo(TokenRole.ANALYST)), Stream.of(prepare))
+                                .map(route -> route.inProjects(Route.Reach.OWN_PART)),
+                        byName.map(route -> route.inProjects(Route.Reach.OWN_NAMES)))
+                .toList();
+    }
+
+    private PipelineRequest pipelineOf(Request request) {
+        return new Border(majority).pass(request.bodyAs(PipelineRequest.class), request.caller());
     }
 
     private Optional<ObjectNode> record(Leadership leader, String key) {
@@ -155,7 +161,7 @@ record CoordinatorApi(
 
     private RunStatus submit(Leadership leader, Request request) {
         String ticket = request.query().get("ticket");
-        PipelineRequest pipeline = request.bodyAs(PipelineRequest.class);
+        PipelineRequest pipeline = pipelineOf(request);
         Caller caller = request.caller();
         caller.requireRightTo(Priority.parse(pipeline.priority()));
         if (!pipeline.dryRun()) {
@@ -196,6 +202,7 @@ record CoordinatorApi(
                 && request.query().containsKey("ticket")
                 && !majority.read(view -> view.knowsSubmission(id))) {
             keyOfRealRun(request)
+                    .filter(request.caller()::sees)
                     .ifPresent(key ->
                             announce(new Announcement(id, key, request.caller().name(), System.currentTimeMillis())));
         }

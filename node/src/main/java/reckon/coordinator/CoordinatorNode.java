@@ -29,6 +29,8 @@ import reckon.coordinator.member.Peers;
 import reckon.coordinator.member.Ports;
 import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.planning.ClusterPlanning;
+import reckon.coordinator.project.ProjectApi;
+import reckon.coordinator.query.QueryApi;
 import reckon.coordinator.rehearsal.Rehearsal;
 import reckon.gate.GateMessage;
 import reckon.input.Scratch;
@@ -123,6 +125,14 @@ public final class CoordinatorNode implements AutoCloseable {
                         publisher,
                         () -> leader.get().admission())
                 .routes());
+        routes.addAll(new QueryApi(
+                        majority,
+                        opened,
+                        warehouse,
+                        () -> leader.get().admission(),
+                        run -> leader.get().views().status(run))
+                .routes());
+        new ProjectApi(majority, warehouse, publisher).routes().forEach(route -> routes.add(answers.once(route)));
         routes.addAll(new RepairApi(majority, peers, leader).routes());
         new CatalogApi(config.address(), answers, () -> leader.get().catalog(), publisher)
                 .routes()

@@ -49,7 +49,8 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                 Route.post(
                         "/v1/coordinators/catch-up",
                         request -> Optional.of(catchUp(request.bodyAs(Recovery.Choices.class)))),
-                Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())));
+                Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument()))
+                        .inProjects(Route.Reach.OWN_NAMES));
     }
 
     private CaughtUp catchUp(Recovery.Choices choices) {

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,8 +13,10 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reckon.api.Caller;
 import reckon.api.ClusterStatus;
 import reckon.api.NotLeaderException;
+import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.commit.RecordedNumbers;
@@ -25,6 +28,7 @@ import reckon.coordinator.running.SchedulerHost;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.WarehouseMark;
 import reckon.protocol.WorkerInfo;
 import reckon.raft.Standing;
@@ -47,10 +51,13 @@ record StatusApi(
     List<Route> routes() {
         return List.of(
                 Route.get("/healthz", _ -> Optional.of(health())).openTo(null),
-                Route.get("/v1/node", _ -> Optional.of(self())),
-                Route.get("/v1/status", _ -> Optional.of(status(leadership.get()))),
-                Route.get("/v1/series", _ -> Optional.of(series(leadership.get()))),
-                Route.get("/metrics", _ -> Optional.of(metrics())));
+                Route.get("/v1/node", _ -> Optional.of(self())).inProjects(Route.Reach.OWN_PART),
+                Route.get("/v1/status", request -> Optional.of(status(leadership.get(), request.caller())))
+                        .inProjects(Route.Reach.OWN_PART),
+                Route.get("/v1/series", request -> Optional.of(series(leadership.get(), request)))
+                        .inProjects(Route.Reach.OWN_PART),
+                Route.get("/metrics", request -> Optional.of(metrics(request.caller())))
+                        .inProjects(Route.Reach.OWN_PART));
     }
 
     /** Whether a request to this coordinator can be answered: it votes, and knows a leader. */
@@ -80,14 +87,18 @@ record StatusApi(
                 majority.otherLeader());
     }
 
-    private ClusterStatus status(Leadership leader) {
+    private ClusterStatus status(Leadership leader, Caller caller) {
         record Read(List<Run> runs, List<Refusal> refusals, SortedMap<String, Long> series) {}
         Optional<String> outdated = leader.publisher().whyOutdated();
-        List<Ticket> underWay =
-                outdated.isPresent() ? List.of() : leader.admission().underWay();
+        List<Ticket> underWay = outdated.isPresent()
+                ? List.of()
+                : Lists.filter(leader.admission().underWay(), ticket -> caller.sees(ticket.submission.key()));
         Read read = majority.readFresh(view -> outdated.isPresent()
                 ? new Read(List.of(), view.refusals(), new TreeMap<>())
-                : new Read(view.runs(), view.refusals(), view.series()));
+                : new Read(
+                        Lists.filter(view.runs(), run -> caller.sees(run.key())),
+                        view.refusals(),
+                        seenBy(caller, view.series())));
         RecordedNumbers recorded =
                 leader.publisher().awaitNumbers(read.runs(), read.series().keySet());
         return new ClusterStatus(
@@ -100,36 +111,54 @@ record StatusApi(
                 workers(leader.scheduler()),
                 listed(leader, read.runs(), underWay, recorded),
                 read.refusals().stream()
+                        .filter(refusal -> caller.sees(refusal.key()))
                         .map(refusal -> new ClusterStatus.Refusal(
                                 refusal.key(),
                                 Instant.ofEpochMilli(refusal.submittedAtMillis())
                                         .toString(),
                                 refusal.error()))
                         .toList(),
-                leader.preparations().latest(),
+                leader.preparations().latest(caller),
                 leader.publisher().asFarAsRecorded(recorded.shown(read.series(), read.runs())),
-                leader.catalog().lastKnown(),
-                warehouse(leader.publisher()),
+                Lists.filter(leader.catalog().lastKnown(), namespace -> caller.sees(namespace.pattern())),
+                warehouse(leader.publisher(), caller),
                 outdated.map(_ -> leader.publisher().isBehind()
                                 ? "the ledger is behind its warehouse"
                                 : "the ledger has not been compared with its warehouse since the start")
                         .orElse(null));
     }
 
-    /** @param warehouseId null until the ledger has a warehouse */
-    private record Series(@Nullable String warehouseId, SortedMap<String, Long> series) {}
+    private static SortedMap<String, Long> seenBy(Caller caller, SortedMap<String, Long> series) {
+        SortedMap<String, Long> seen = new TreeMap<>(series);
+        seen.keySet().removeIf(name -> !caller.sees(name));
+        return seen;
+    }
 
-    private Series series(Leadership leader) {
+    /**
+     * @param warehouseId null until the ledger has a warehouse
+     * @param project the caller's, or else that of the key which it has asked about
+     */
+    private record Series(
+            @Nullable String warehouseId,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
+            SortedMap<String, Long> series) {}
+
+    private Series series(Leadership leader, Request request) {
+        Caller caller = request.caller();
         return new Series(
                 majority.read(LedgerView::warehouse)
                         .map(WarehouseMark::warehouseId)
                         .orElse(null),
-                leader.publisher().asFarAsRecorded(majority.read(LedgerView::series)));
+                caller.isConfined()
+                        ? caller.project()
+                        : majority.read(view -> view.ownerOf(request.query().getOrDefault("key", ""))),
+                leader.publisher().asFarAsRecorded(seenBy(caller, majority.read(LedgerView::series))));
     }
 
-    private ClusterStatus.Warehouse warehouse(Publisher publisher) {
-        Optional<String> problem =
-                publisher.problem().or(() -> publisher.obstacle().map("waiting for "::concat));
+    private ClusterStatus.Warehouse warehouse(Publisher publisher, Caller caller) {
+        Optional<String> problem = publisher
+                .problem()
+                .or(() -> publisher.obstacle().filter(_ -> !caller.isConfined()).map("waiting for "::concat));
         Optional<WarehouseMark> mark = majority.read(LedgerView::warehouse);
         return new ClusterStatus.Warehouse(
                 warehouseAddress,
@@ -161,13 +190,13 @@ record StatusApi(
         return listed;
     }
 
-    private Route.Page metrics() {
+    private Route.Page metrics(Caller caller) {
         try {
             Leadership leader = leadership.get();
             // A submission cannot be planned without a worker.
             int slotsWanted = leader.scheduler().slotsWanted()
                     + leader.admission().underWay().size();
-            return Metrics.of(self(), Optional.of(status(leader)), slotsWanted);
+            return Metrics.of(self(), Optional.of(status(leader, caller)), slotsWanted);
         } catch (NotLeaderException e) {
             return Metrics.of(self(), Optional.empty(), 0);
         }

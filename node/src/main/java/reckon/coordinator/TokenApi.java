@@ -1,7 +1,9 @@
 package reckon.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
@@ -19,6 +21,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Token;
 import reckon.net.Sha256;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.TokenRole;
 
@@ -29,18 +32,22 @@ import reckon.plan.TokenRole;
  */
 record TokenApi(Majority majority, String clusterToken, Supplier<Leadership> leadership) implements Membership {
     /** @param sha256 of a secret that the client has drawn, which makes the request safe to repeat */
-    private record Creation(@Nullable String role, @Nullable String sha256) {}
+    private record Creation(
+            @Nullable String role,
+            @Nullable String sha256,
+            @Nullable String project) {}
 
     /** @param token its secret, in the one answer that has it */
     private record Shown(
             String name,
             String role,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
             String created,
             boolean revoked,
             @Nullable String token) {
         static Shown of(Token token, @Nullable String secret) {
             String created = Instant.ofEpochMilli(token.createdAtMillis()).toString();
-            return new Shown(token.name(), token.role().text(), created, token.revoked(), secret);
+            return new Shown(token.name(), token.role().text(), token.project(), created, token.revoked(), secret);
         }
     }
 
@@ -58,7 +65,7 @@ record TokenApi(Majority majority, String clusterToken, Supplier<Leadership> lea
     public Optional<Caller> holderOf(String sha256) {
         Function<LedgerView, Optional<Caller>> find = view -> view.tokens().stream()
                 .filter(token -> token.sha256().equals(sha256) && !token.revoked())
-                .map(token -> new Caller(token.name(), token.role()))
+                .map(token -> new Caller(token.name(), token.role(), token.project()))
                 .findFirst();
         leadership.get().publisher().requireUpToDate();
         return majority.read(find).isPresent() ? majority.readFresh(find) : majority.readFreshInCompany(find);
@@ -83,14 +90,21 @@ record TokenApi(Majority majority, String clusterToken, Supplier<Leadership> lea
         }
         TokenRole role = TokenRole.parse(
                 Optional.ofNullable(creation.role()).orElseThrow(() -> mistake("the request needs `role`")));
+        // An empty variable in a script must not give a token for the whole cluster.
+        Optional.ofNullable(creation.project()).ifPresent(Project::checkName);
         String given = creation.sha256();
         if (given != null && !given.matches("[0-9a-f]{64}")) {
             throw mistake("`sha256` must be 64 hexadecimal digits in lower case");
         }
         leadership.get().publisher().requireUpToDate();
         String secret = given == null ? secretFor(request) : "";
-        majority.require(new Command.Grant(
-                new Token(name, role, given == null ? Sha256.of(secret) : given, System.currentTimeMillis(), false)));
+        majority.require(new Command.Grant(new Token(
+                name,
+                role,
+                given == null ? Sha256.of(secret) : given,
+                System.currentTimeMillis(),
+                false,
+                Objects.requireNonNullElse(creation.project(), Project.NONE))));
         return named(name).map(token -> Shown.of(token, given == null ? secret : null));
     }
 

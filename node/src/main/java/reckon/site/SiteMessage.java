@@ -29,7 +29,7 @@ public sealed interface SiteMessage {
     record AskSums(long id, String warehouse, List<PublishedFile> files) implements SiteMessage {}
 
     /** @param source with just the files whose rows are to be stored, in one bundle */
-    record AskPreparation(long id, String warehouse, String root, String timeZone, Source source)
+    record AskPreparation(long id, String warehouse, String root, String project, String timeZone, Source source)
             implements SiteMessage {}
 
     /** @param outcomes of the files that were finished before a run needed the worker */

@@ -17,7 +17,8 @@ public final class WebPage {
 
     public static List<Route> routes() {
         return List.of(
-                Route.get("/", _ -> file("index.html")), Route.get("/page/*", request -> file(request.argument())));
+                Route.get("/", _ -> file("index.html")).inProjects(Route.Reach.OWN_PART),
+                Route.get("/page/*", request -> file(request.argument())).inProjects(Route.Reach.OWN_PART));
     }
 
     private static Optional<Route.Page> file(String name) {

@@ -13,6 +13,7 @@ import reckon.site.SiteMessage;
 import reckon.site.SiteService;
 import reckon.task.Kernel;
 import reckon.task.Preparation;
+import reckon.work.Scope;
 import reckon.work.Shelf;
 
 /**
@@ -62,7 +63,7 @@ final class Preparer {
             return new SiteMessage.Prepared(
                     ask.id(),
                     Preparation.store(
-                            Shelf.of(ask.warehouse(), ask.timeZone()),
+                            Shelf.of(ask.warehouse(), Scope.of(ask.project(), ask.timeZone())),
                             ask.root(),
                             ask.source(),
                             IntStream.range(0, files.size()).boxed().toList(),

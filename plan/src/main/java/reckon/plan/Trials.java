@@ -12,6 +12,9 @@ public final class Trials {
     /** Begins the key that it is given. */
     public static final String KEY_PREFIX = "trial-";
 
+    /** Begins the key of the trial that answers a query. */
+    public static final String QUERY_PREFIX = "query-";
+
     /** From its end. */
     public static final Duration KEPT_FOR = Duration.ofDays(1);
 

@@ -22,12 +22,12 @@ import reckon.warehouse.Warehouse;
 public interface Shelf {
     /** For a task. Like the others it is cheap, and makes no request. */
     static Shelf of(RunSettings settings) {
-        return of(settings.warehouse(), settings.timeZone());
+        return of(settings.warehouse(), Scope.of(settings.project(), settings.timeZone()));
     }
 
-    /** Outside of any project. */
-    static Shelf of(String warehouse, String timeZone) {
-        return of(warehouse, Scope.of("", timeZone));
+    /** For expiry and clearing, which concern the work of every project. */
+    static Shelf whole(String warehouse) {
+        return of(warehouse, Scope.of("", ""));
     }
 
     /** @param warehouse its folder or {@code s3://} address */

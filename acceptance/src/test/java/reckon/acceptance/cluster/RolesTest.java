@@ -52,13 +52,21 @@ class RolesTest {
                     "GET /v1/series",
                     "GET /v1/indexes",
                     "GET /v1/namespaces",
+                    "GET /v1/projects",
                     "GET /iceberg/v1/config",
                     "GET /iceberg/v1/namespaces",
                     "GET /iceberg/v1/namespaces/X",
                     "GET /iceberg/v1/namespaces/X/tables",
                     "GET /iceberg/v1/namespaces/X/tables/X"),
             TokenRole.ANALYST,
-            List.of("POST /v1/runs", "POST /v1/explain", "POST /v1/runs/X/differences"),
+            List.of(
+                    "POST /v1/runs",
+                    "POST /v1/explain",
+                    "POST /v1/runs/X/differences",
+                    "POST /v1/queries",
+                    "GET /v1/queries/X/files",
+                    "GET /v1/queries/X/files/X",
+                    "POST /v1/queries/X/close"),
             TokenRole.SUBMITTER,
             List.of("POST /v1/runs/X/cancel", "POST /v1/prepare"),
             TokenRole.OPERATOR,
@@ -69,6 +77,9 @@ class RolesTest {
                     "POST /v1/series/X/advance",
                     "POST /v1/indexes/adopt",
                     "POST /v1/indexes/X/forget",
+                    "POST /v1/indexes/X/start",
+                    "POST /v1/projects/X",
+                    "POST /v1/projects/X/update",
                     "POST /v1/namespaces/X",
                     "POST /v1/namespaces/X/drop",
                     "GET /v1/tokens",
@@ -77,6 +88,13 @@ class RolesTest {
                     "POST /v1/coordinators/replace",
                     "POST /v1/coordinators/recover",
                     "POST /v1/coordinators/catch-up"));
+
+    /** What concerns the whole cluster, and so no token of a project. */
+    private static final Pattern OF_THE_CLUSTER =
+            Pattern.compile("POST /v1/(namespaces|projects|coordinators)/.*|\\w+ /v1/tokens.*");
+
+    /** Their first argument is a key, a series or an index. */
+    private static final Pattern BY_NAME = Pattern.compile("\\w+ /v1/(runs|queries|series|indexes)/X.*");
 
     @TempDir
     static Path folder;
@@ -126,6 +144,32 @@ class RolesTest {
     }
 
     @Test
+    void aProjectsTokenHasItsRoleThereAndNoneElsewhere() {
+        Http operator = new Http(follower(), clusterToken);
+        List.of("ours", "ours-too").forEach(project -> ok(operator.post("/v1/projects/" + project, Map.of())));
+        List<String> addresses = List.of(leader(), follower());
+        for (TokenRole role : TokenRole.values()) {
+            String token = ok(operator.post(
+                            "/v1/tokens/our-" + role.text(), Map.of("role", role.text(), "project", "ours")))
+                    .path("token")
+                    .asString();
+            ROUTES.forEach((needed, routes) -> routes.forEach(route -> {
+                boolean isByName = BY_NAME.matcher(route).matches();
+                for (String name : isByName ? List.of("ours%2FX", "ours-too%2FX", "ours", "X") : List.of("X")) {
+                    boolean isLetIn = role.includes(needed)
+                            && !OF_THE_CLUSTER.matcher(route).matches()
+                            && (!isByName || name.startsWith("ours%2F"));
+                    for (String address : addresses) {
+                        assertThat(call(new Http(address, token), route.replaceFirst("X", name)))
+                                .as("%s with %s as %s", route, name, role)
+                                .isIn(isLetIn ? List.of(200, 400, 404, 422) : List.of(403));
+                    }
+                }
+            }));
+        }
+    }
+
+    @Test
     void aBrowsersLoginCanOnlyRead() {
         for (String address : List.of(leader(), follower())) {
             for (String token : List.of(clusterToken, tokens.get(TokenRole.OPERATOR))) {
@@ -144,7 +188,7 @@ class RolesTest {
         assertThat(Pattern.compile("`((?:GET|POST) /v1/[A-Za-z/-]+)")
                         .matcher(Files.readString(Path.of("../docs/api.md")))
                         .results()
-                        .map(found -> found.group(1).replaceAll("KEY|NAME", "X")))
+                        .map(found -> found.group(1).replaceAll("KEY|NAME|NUMBER", "X")))
                 .hasSizeGreaterThan(15)
                 .isSubsetOf(tried);
     }

@@ -100,6 +100,11 @@ public final class Namespaces {
         return definitions.names();
     }
 
+    /** Empty also if its record is damaged. */
+    Optional<String> patternOf(String name) {
+        return definitions.unlessDamaged(name).map(Namespace::pattern);
+    }
+
     Optional<HistoryLog> find(String name) {
         return definitions.find(name).map(this::logOf);
     }

@@ -8,8 +8,12 @@ import reckon.plan.Lists;
 import reckon.s3.S3Address;
 import reckon.s3.S3Settings;
 
-/** The reading part of Iceberg's REST protocol. {@code NAME@PIN} is a namespace as of the snapshot of that id or tag. */
-public record RestCatalog(Namespaces namespaces, String warehouse) {
+/**
+ * The reading part of Iceberg's REST protocol. {@code NAME@PIN} is a namespace as of the snapshot of that id or tag.
+ *
+ * @param keyPrefix it has only the namespaces whose patterns begin so
+ */
+public record RestCatalog(Namespaces namespaces, String warehouse, String keyPrefix) {
     private static final String PIN = "@";
     private static final String NO_NAMESPACE = "NoSuchNamespaceException";
     private static final String NO_TABLE = "NoSuchTableException";
@@ -53,7 +57,7 @@ public record RestCatalog(Namespaces namespaces, String warehouse) {
     /** @param parent empty for the top, which has them all */
     public Answer namespacesIn(String parent) {
         return parent.isEmpty()
-                ? Answer.of(Map.of("namespaces", Lists.map(namespaces.names(), List::of)))
+                ? Answer.of(Map.of("namespaces", Lists.map(Lists.filter(namespaces.names(), this::has), List::of)))
                 : in(parent, NO_NAMESPACE, (_, _) -> Answer.of(Map.of("namespaces", List.of())));
     }
 
@@ -89,9 +93,17 @@ public record RestCatalog(Namespaces namespaces, String warehouse) {
         });
     }
 
+    private boolean has(String name) {
+        return keyPrefix.isEmpty()
+                || namespaces
+                        .patternOf(name)
+                        .filter(pattern -> pattern.startsWith(keyPrefix))
+                        .isPresent();
+    }
+
     private Answer in(String name, String absent, BiFunction<HistoryLog, History, Answer> answer) {
         String[] parts = name.split(PIN, 2);
-        HistoryLog log = namespaces.find(parts[0]).orElse(null);
+        HistoryLog log = has(parts[0]) ? namespaces.find(parts[0]).orElse(null) : null;
         if (log == null) {
             return Answer.error(404, absent, "There is no namespace " + parts[0] + ".");
         }

@@ -43,7 +43,7 @@ class NamespacesTest {
     }
 
     private RestCatalog.Answer answer(Namespaces leader, String namespace) {
-        return new RestCatalog(leader, warehouse.toString()).table(namespace, "t");
+        return new RestCatalog(leader, warehouse.toString(), "").table(namespace, "t");
     }
 
     private TableMetadata load(Namespaces leader) {
@@ -262,7 +262,7 @@ class NamespacesTest {
         publish("night-next", "1 AS v");
 
         namespaces.sweep();
-        Object body = new RestCatalog(newLeader(), warehouse.toString())
+        Object body = new RestCatalog(newLeader(), warehouse.toString(), "")
                 .table("billing", "invoices")
                 .body();
         TableMetadata invoices = TableMetadataParser.fromJson(

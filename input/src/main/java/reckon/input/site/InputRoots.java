@@ -67,16 +67,21 @@ public record InputRoots(List<String> roots, List<String> closed) {
         }
     }
 
-    private void checkPlace(String input, List<String> paths) {
-        boolean onS3 = S3Address.matches(input);
-        Path base = placeOf(input);
-        // S3 itself takes a key literally, so the input must be under one root by both readings.
+    /** Whether a folder or a prefix is one of the roots, or within one, once links are followed. */
+    public static boolean isUnder(String place, List<String> roots) {
+        boolean onS3 = S3Address.matches(place);
+        // S3 itself takes a key literally, so the place must be under one root by both readings.
         List<String> literal =
-                Lists.filter(roots, root -> !onS3 || (input + "/").startsWith(root.replaceFirst("/*\\z", "/")));
-        if ((onS3 && input.contains("/../")) || placesOf(literal, onS3).stream().noneMatch(base::startsWith)) {
+                Lists.filter(roots, root -> !onS3 || (place + "/").startsWith(root.replaceFirst("/*\\z", "/")));
+        return !(onS3 && place.contains("/../"))
+                && placesOf(literal, onS3).stream().anyMatch(placeOf(place)::startsWith);
+    }
+
+    private void checkPlace(String input, List<String> paths) {
+        if (!isUnder(input, roots)) {
             throw outside(input);
         }
-        List<Path> closedPlaces = placesOf(closed, onS3);
+        List<Path> closedPlaces = placesOf(closed, S3Address.matches(input));
         Parallel.inSlices(
                 Lists.join(List.of(""), paths),
                 THREADS,

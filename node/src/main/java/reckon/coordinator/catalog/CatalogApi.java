@@ -16,6 +16,8 @@ import reckon.coordinator.member.RecordedAnswers;
 import reckon.iceberg.catalog.NamespaceStatus;
 import reckon.iceberg.catalog.RestCatalog;
 import reckon.net.Address;
+import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 
 /**
@@ -37,7 +39,14 @@ public record CatalogApi(
 
     public List<Route> routes() {
         return List.of(
-                Route.slowGet("/v1/namespaces", _ -> Optional.of(new Listing(uri(), host().refresh()))),
+                Route.slowGet(
+                                "/v1/namespaces",
+                                request -> Optional.of(new Listing(
+                                        uri(),
+                                        Lists.filter(
+                                                host().refresh(),
+                                                namespace -> request.caller().sees(namespace.pattern())))))
+                        .inProjects(Route.Reach.OWN_PART),
                 Route.post("/v1/namespaces/*", this::create),
                 Route.post("/v1/namespaces/*/drop", this::drop),
                 rest("/v1/config", (catalog, _) -> catalog.config()),
@@ -85,12 +94,14 @@ public record CatalogApi(
     private Route rest(String path, BiFunction<RestCatalog, Request, RestCatalog.Answer> handler) {
         return Route.get(ROOT + path, request -> {
                     try {
-                        return Optional.of(sent(handler.apply(host().rest(), request)));
+                        return Optional.of(sent(handler.apply(
+                                host().rest(Project.prefixOf(request.caller().project())), request)));
                     } catch (ReckonException e) {
                         return Optional.of(unavailable(e.getMessage()));
                     }
                 })
-                .waitingForALeader(LONGEST_ELECTION);
+                .waitingForALeader(LONGEST_ELECTION)
+                .inProjects(Route.Reach.OWN_PART);
     }
 
     private static String parentOf(Request request) {

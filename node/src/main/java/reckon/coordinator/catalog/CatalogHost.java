@@ -63,9 +63,9 @@ public final class CatalogHost implements Ledger {
     }
 
     /** Fails while the warehouse is away, which would else pass for one without namespaces. */
-    RestCatalog rest() {
+    RestCatalog rest(String keyPrefix) {
         publisher.requireInStep();
-        return new RestCatalog(namespaces, warehouseAddress);
+        return new RestCatalog(namespaces, warehouseAddress, keyPrefix);
     }
 
     /** Never blocks. */
@@ -87,11 +87,12 @@ public final class CatalogHost implements Ledger {
         publisher.awaitFirstPass();
         var _ = majority.changes().await(Majority.TIMEOUT, () -> publisher.isClosed() || hasNotedAllVisible());
         majority.requireTerm(term);
-        PublishedRuns runs = published().only(run -> run.state() == Run.State.PUBLISHED);
+        PublishedRuns runs = majority.read(view -> view.published(view.ownerOf(path.text())))
+                .only(run -> run.state() == Run.State.PUBLISHED);
         new StrayCorrections(runs).requireNoneUnder(List.of(path), null);
         SequencedMap<String, String> shown = new LinkedHashMap<>();
         runs.all().stream().filter(run -> runs.shows(run, path, null)).forEach(run -> shown.put(run.id(), run.key()));
-        return new Moment(shown, keptOf(runs));
+        return new Moment(shown, keptOf(List.of(runs)));
     }
 
     private boolean hasNotedAllVisible() {
@@ -108,18 +109,22 @@ public final class CatalogHost implements Ledger {
         majority.requireTerm(term);
     }
 
-    private PublishedRuns published() {
-        return majority.read(LedgerView::published);
+    private List<PublishedRuns> published() {
+        return majority.read(view -> view.publishedAnywhere().toList());
     }
 
-    private static Set<String> keptOf(PublishedRuns runs) {
-        return runs.all().stream().filter(Run::hasTables).map(Run::id).collect(Collectors.toSet());
+    private static Set<String> keptOf(List<PublishedRuns> projects) {
+        return projects.stream()
+                .flatMap(runs -> runs.all().stream())
+                .filter(Run::hasTables)
+                .map(Run::id)
+                .collect(Collectors.toSet());
     }
 
     private void follow() {
         Optional<Set<String>> served = Optional.empty();
         while (!publisher.isClosed()) {
-            PublishedRuns runs = published();
+            List<PublishedRuns> runs = published();
             boolean isInStep = publisher.isInStep();
             boolean hasNone = served.isPresent() && lastKnown.isEmpty();
             if (isInStep && !hasNone && !served.equals(Optional.of(keptOf(runs)))) {

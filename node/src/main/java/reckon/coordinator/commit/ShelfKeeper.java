@@ -18,7 +18,7 @@ public record ShelfKeeper(String warehouse, BooleanSupplier hasEnded) implements
         for (LockSupport.parkNanos(PAUSE.toNanos()); !hasEnded.getAsBoolean(); LockSupport.parkNanos(PAUSE.toNanos())) {
             try {
                 Keeping keeping = Keeping.from(System.getenv());
-                Shelf.of(warehouse, "").expire(Instant.now().minus(keeping.age()), keeping.mostBytes());
+                Shelf.whole(warehouse).expire(Instant.now().minus(keeping.age()), keeping.mostBytes());
             } catch (ReckonException e) {
                 LoggerFactory.getLogger(ShelfKeeper.class)
                         .warn("Could not look through the stored work: {}", e.getMessage());

@@ -63,10 +63,13 @@ public record DifferencesApi(
 
     public List<Route> routes() {
         return List.of(
-                Route.post("/v1/runs/*/differences", this::compare).openTo(TokenRole.ANALYST),
+                Route.post("/v1/runs/*/differences", this::compare)
+                        .openTo(TokenRole.ANALYST)
+                        .inProjects(Route.Reach.OWN_NAMES),
                 Route.slowGet(
-                        "/v1/runs/*/differences",
-                        request -> find(request.argument()).map(this::list)));
+                                "/v1/runs/*/differences",
+                                request -> find(request.argument()).map(this::list))
+                        .inProjects(Route.Reach.OWN_NAMES));
     }
 
     private Optional<Run> find(String key) {

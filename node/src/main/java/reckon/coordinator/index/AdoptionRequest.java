@@ -55,11 +55,11 @@ final class AdoptionRequest {
     private final List<Run> named;
     private final Set<String> warnings = new LinkedHashSet<>();
 
-    AdoptionRequest(ClaimBuilder builder, IndexRequests.Adopt wish) {
+    AdoptionRequest(ClaimBuilder builder, IndexRequests.Adopt wish, PipelineRequest request) {
         this.majority = builder.majority();
         this.builder = builder;
         this.wish = wish;
-        request = wish.pipeline();
+        this.request = request;
         declared = Declarations.of(request.file(), request.sql());
         names = Lists.filter(
                 List.copyOf(declared.indexes().keySet()),

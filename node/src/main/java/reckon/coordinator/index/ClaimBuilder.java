@@ -119,7 +119,7 @@ public record ClaimBuilder(
                         "file",
                         "the keys of " + (runs.size() == 1 ? runs.getFirst().run() : "earlier runs"))
                 .put("sql", sql)
-                .put("input", "/")
+                .put("input", request.project().isEmpty() ? "/" : PipelineRequest.NO_INPUT)
                 .put("project", request.project())
                 .put("max_rejects", Long.MAX_VALUE);
         List<String> kept = runs.getFirst().preamble().isEmpty()

@@ -57,6 +57,7 @@ import reckon.site.RemoteSites;
 import reckon.sql.apart.Binders;
 import reckon.sql.bind.BindSettings;
 import reckon.warehouse.Records;
+import reckon.work.Scope;
 import reckon.work.Shelf;
 
 /** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
@@ -182,7 +183,9 @@ public final class ClusterPlanning {
 
     /** The stored work that a request may use. */
     public Shelf shelfOf(PipelineRequest request) {
-        return RequestedOptions.reuses(request) ? Shelf.of(warehouse, request.timeZone()) : Shelf.none();
+        return RequestedOptions.reuses(request)
+                ? Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()))
+                : Shelf.none();
     }
 
     private Catalog catalogOf(PipelineRequest request, SortedMap<String, RemoteSite> machines, InputSite spread) {

@@ -17,6 +17,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import reckon.api.Caller;
 import reckon.api.PipelineRequest;
 import reckon.api.Readiness;
 import reckon.coordinator.planning.Arrived;
@@ -27,6 +28,7 @@ import reckon.input.pin.Pins;
 import reckon.input.store.Unreadable;
 import reckon.input.stored.StoredFiles;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.StableScan;
@@ -34,6 +36,7 @@ import reckon.planner.explain.PreparedLine;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
+import reckon.work.Scope;
 import reckon.work.Shelf;
 
 /**
@@ -47,7 +50,7 @@ public final class Preparations {
     private static final int MOST_SHOWN = 20;
     private static final int FAILURES_AT_ONCE = 100;
 
-    private record Night(String file, String input) {}
+    private record Night(String project, String file, String input) {}
 
     /** @param large the files whose rows save too little, which need not be read again */
     private record Latest(Supplier<Readiness> readiness, Map<StableScan, Set<Source.PinnedFile>> large) {}
@@ -68,10 +71,13 @@ public final class Preparations {
     }
 
     /** Of the nights that this leader has prepared last, the oldest first. */
-    public List<Readiness> latest() {
+    public List<Readiness> latest(Caller caller) {
         List<Latest> all;
         synchronized (latest) {
-            all = List.copyOf(latest.values());
+            all = latest.entrySet().stream()
+                    .filter(night -> caller.sees(Project.prefixOf(night.getKey().project())))
+                    .map(Map.Entry::getValue)
+                    .toList();
         }
         return Lists.map(all, night -> night.readiness().get());
     }
@@ -110,7 +116,7 @@ public final class Preparations {
     }
 
     private void store(PipelineRequest request, Arrived arrived, Pass pass) {
-        Shelf shelf = Shelf.of(warehouse, request.timeZone());
+        Shelf shelf = Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()));
         Map<StableScan, Set<Source.PinnedFile>> large;
         synchronized (latest) {
             Latest last = latest.get(nightOf(request));
@@ -144,8 +150,8 @@ public final class Preparations {
         for (int slot = 0; slot < most; slot++) {
             for (WorkerInfo worker : workers) {
                 if (slot < worker.slots()) {
-                    slots.add(batch ->
-                            Parallel.await(sites.prepare(worker.address(), request.root(), request.timeZone(), batch)));
+                    slots.add(batch -> Parallel.await(sites.prepare(
+                            worker.address(), request.root(), request.project(), request.timeZone(), batch)));
                 }
             }
         }
@@ -187,6 +193,6 @@ public final class Preparations {
     }
 
     private static Night nightOf(PipelineRequest request) {
-        return new Night(request.file(), request.input());
+        return new Night(request.project(), request.file(), request.input());
     }
 }

@@ -21,7 +21,8 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 warehouse,
                 plan.request().timeZone(),
                 Project.byShortName(run.profile().project(), execution.series()),
-                execution.number());
+                execution.number(),
+                run.profile().project());
     }
 
     public boolean hasDeadline() {

@@ -1,0 +1,2 @@
+/** Answers a SELECT by a trial, and hands out its result. */
+package reckon.coordinator.query;
