@@ -4,7 +4,9 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -31,6 +33,14 @@ final class NameEncoder {
                     .toList();
             accessors.forEach(accessor -> accessor.setAccessible(true));
             return accessors;
+        }
+    };
+
+    /** A night has names for every file, and the names of their classes would be a quarter of what is hashed. */
+    private static final ClassValue<byte[]> CLASS_HASHES = new ClassValue<>() {
+        @Override
+        protected byte[] computeValue(Class<?> type) {
+            return Arrays.copyOf(DigestUtils.sha256(type.getName()), 2 * Long.BYTES);
         }
     };
 
@@ -88,8 +98,7 @@ final class NameEncoder {
     }
 
     private void addRecord(Record record) {
-        put('r', 0);
-        putText(record.getClass().getName());
+        putBytes('r', CLASS_HASHES.get(record.getClass()));
         for (Method accessor : ACCESSORS.get(record.getClass())) {
             try {
                 add(accessor.invoke(record));
@@ -104,11 +113,25 @@ final class NameEncoder {
         values.forEach(this::add);
     }
 
-    /** By its chars, since an encoder would make one question mark of all lone surrogates. */
+    /** By its chars if it may have lone surrogates, of all of which an encoder makes one question mark. */
     private void putText(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length == text.length() && text.indexOf('?') < 0) {
+            putBytes('s', bytes);
+            return;
+        }
         put('t', text.length());
         for (int i = 0; i < text.length(); i++) {
             roomFor(Character.BYTES).putChar(text.charAt(i));
+        }
+    }
+
+    private void putBytes(char kind, byte[] bytes) {
+        put(kind, bytes.length);
+        if (roomFor(bytes.length).remaining() < bytes.length) {
+            digest.update(bytes);
+        } else {
+            pending.put(bytes);
         }
     }
 

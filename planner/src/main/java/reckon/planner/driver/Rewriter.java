@@ -65,7 +65,8 @@ public final class Rewriter {
     public static Rewritten rewrite(Pipeline bound, Statistics statistics, PlanOptions options) {
         Pipeline pipeline = options.enabled(Rule.MOVE_FILTERS) && options.enabled(Rule.PRUNE_COLUMNS)
                 ? withStableScans(bound)
-                : bound.withSources(Lists.map(bound.sources(), source -> source.withStable(null)));
+                : bound.withSources(Lists.map(
+                        bound.sources(), source -> source.withStable(null).withHints(null)));
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, statistics, options));
         rewriter.fixMeaning();
         rewriter.spreadLargeGroups();

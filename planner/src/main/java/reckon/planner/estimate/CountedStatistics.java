@@ -39,7 +39,7 @@ public final class CountedStatistics implements Statistics {
             return sampled;
         }
         double passing = sample.selectivity(source, Expr.and(terms)).orElse(sampled.getAsDouble());
-        double all = Math.max(1, sources.get(source).rows());
+        double all = Math.max(1, share.sourceRows());
         double counted = (Math.max(1, share.rows()) + passing * (all - share.inputRows())) / all;
         return OptionalDouble.of(Math.min(1, sampled.getAsDouble() * counted / passing));
     }

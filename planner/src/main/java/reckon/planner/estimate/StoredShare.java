@@ -2,7 +2,6 @@ package reckon.planner.estimate;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 
@@ -12,10 +11,12 @@ public final class StoredShare {
     private final ShelfHints hints;
     private final BitSet whole = new BitSet();
     private final long[] inputBytesOfLots;
+    private final long sourceRows;
     private long inputRows;
 
     public StoredShare(Source source) {
         this.source = source;
+        sourceRows = source.rows();
         hints = source.hints() == null ? ShelfHints.NONE : source.hints();
         inputBytesOfLots = new long[hints.lots().size()];
         for (int file = 0; !hints.lots().isEmpty() && file < source.files().size(); file++) {
@@ -38,7 +39,7 @@ public final class StoredShare {
 
     /** Those of one bundle follow each other, as they do in it. */
     public List<Integer> files() {
-        return IntStream.of(whole.stream().toArray())
+        return whole.stream()
                 .mapToLong(file -> (long) hints.lotOf(file) << Integer.SIZE | file)
                 .sorted()
                 .mapToObj(both -> (int) both)
@@ -56,6 +57,11 @@ public final class StoredShare {
         return (double) hints.lots().get(lot).bytes()
                 * source.files().get(file).bytes()
                 / Math.max(1, inputBytesOfLots[lot]);
+    }
+
+    /** Of all files, stored or not. */
+    public long sourceRows() {
+        return sourceRows;
     }
 
     /** Before the stable filter. */

@@ -46,7 +46,7 @@ final class SplitBundler {
 
     /** Of all the source's rows, the share that its scans will read. */
     double shareRead() {
-        double all = files.stream().mapToDouble(Source.PinnedFile::rows).sum();
+        double all = stored.sourceRows();
         return stored.isEmpty() ? 1 : (all - stored.inputRows() + stored.rows()) / Math.max(1, all);
     }
 
