@@ -2,7 +2,6 @@ package reckon.input.stored;
 
 import java.io.UncheckedIOException;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import reckon.input.format.Layout;
@@ -30,7 +29,7 @@ final class RowNames {
     private final Pins pins;
     private final Name group;
     /** Most files share theirs, which is most of a name. */
-    private final Map<Layout, Name> layouts = new IdentityHashMap<>();
+    private final IdentityHashMap<Layout, Name> layouts = new IdentityHashMap<>();
 
     /** @param source with a stable scan */
     RowNames(Shelf shelf, String root, Source source) {

@@ -4,6 +4,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import reckon.plan.FileRead;
 import reckon.s3.S3Address;
 
@@ -27,7 +28,7 @@ public final class Stamps {
         }
         try {
             Instant changed = changeIn(stamp);
-            return changed.plus(changed.getNano() == 0 ? COARSE_TICK : FINE_TICK)
+            return changed.plus(changed.equals(changed.truncatedTo(ChronoUnit.SECONDS)) ? COARSE_TICK : FINE_TICK)
                     .isBefore(instant);
         } catch (DateTimeParseException beyondOurYears) {
             return false;
