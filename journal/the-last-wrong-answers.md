@@ -13,7 +13,7 @@ The rule is that a rounded or cast formula of exact numbers has the value of exa
 | `//` with a DECIMAL | It is a quotient, and of integers it is none, so its type decides. Our first plan was to read that from the plan by position, but DuckDB gives an inner operator no position and folds constants. A trial now binds it with a drawn factor that holds its key. |
 | One text for FLOATs and for exact numbers | A key that has stood for both is split by its SELECT and its tables. Splitting every key at once would part `GROUP BY t.a / b` from a selected `a / b`. |
 
-One `COLUMNS(...)` over a FLOAT and a DECIMAL is still one text with one rewrite, and is a known issue.
+One `COLUMNS(...)` over a FLOAT and a DECIMAL is still one text with one rewrite, and is a known issue. So is a sum of quotients in a `PIVOT`, which takes only one aggregate where the rule below needs three.
 
 ### Sums of quotients
 

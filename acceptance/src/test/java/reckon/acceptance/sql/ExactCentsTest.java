@@ -353,6 +353,9 @@ class ExactCentsTest {
             | round(sum(gross - gross / 1.2), 2), round(avg(gross - gross / 1.2), 2), round(max(gross - gross / 1.2), 2), min(gross - gross / 1.2)::DECIMAL(4, 2) | 0.01,0.01,0.01,0.01
             | floor(sum(rate / 2)), floor(sum(1 / (3 + nought)) * 0.3), round(sum(gross / 6) FILTER (WHERE range < 3), 2), round(sum(price / unknown)), round(sum(measured / 10), 2) FROM one, range(10) | 1.0,1.0,0.02,null,1.01
             | round(sum(price / range)), round(avg(-price / range)), round(sum((range * 2 - 3) / nought)), round(max(range / nought)), round(sum(1 / (1 / range))), round(sum(DISTINCT price / share), 2) FROM one, range(3) | Infinity,-Infinity,NaN,NaN,3.0,77.48
+            | round(sum(sum(gross - gross / 1.2)) OVER (), 2), (SELECT round(sum(gross - gross / 1.2 + range), 2) FROM range(1)) FROM one GROUP BY ROLLUP (word), gross HAVING word IS NULL AND round(max(gross - gross / 1.2), 2) > 0 | 0.01,0.01
+            | round(sum(gross - gross / 1.2) OVER w, 2), round(min(gross - gross / 1.2) OVER w, 2) FROM one, range(5) WINDOW w AS (ORDER BY range ROWS 2 PRECEDING) QUALIFY row_number() OVER w = 4 | 0.02,0.01
+            CREATE MACRO total(x) AS round(sum(x), 2); | total(gross - gross / 1.2), total(measured / 1), typeof(total(gross::FLOAT / 2)), round(max(nought // 2)), round(epoch(max(to_days(nought + 2) / 2))) | 0.01,1.01,DOUBLE,0,86400.0
             """)
     void everySpellingIsExact(String macros, String query, String expected) throws IOException {
         String before = """
@@ -366,14 +369,18 @@ class ExactCentsTest {
         }
     }
 
-    @Test
-    void oneFormulaMayStandForExactColumnsAndAFloat() {
-        String sql = "CREATE TABLE result AS SELECT round(COLUMNS(*) - COLUMNS(*) / 1.2, 2)"
-                + " FROM (SELECT gross, 1::FLOAT AS one FROM 'one/*.parquet')";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "gross FROM (SELECT round(COLUMNS(*) - COLUMNS(*) / 1.2, 2) FROM (SELECT gross, 1::FLOAT AS f FROM one))",
+                "due FROM (FROM one PIVOT (round(sum(gross - gross / 1.2), 2) FOR word IN ('n/a' AS due) GROUP BY nought))"
+            })
+    void aFormulaThatCannotBeRewrittenIsExact(String query) {
+        String sql = "CREATE VIEW one AS FROM 'one/*.parquet'; CREATE TABLE result AS SELECT " + query;
         List<String> rows = RunningCluster.rows(
                 "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
         ExpectedToFail.because(
-                "one text has one rewrite", () -> assertThat(rows).containsExactly("0.01,0.17"));
+                "it is computed in DOUBLEs", () -> assertThat(rows).containsExactly("0.01"));
     }
 
     @ParameterizedTest
