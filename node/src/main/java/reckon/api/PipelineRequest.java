@@ -13,6 +13,7 @@ import reckon.plan.Priority;
 import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.index.IndexHistory;
+import reckon.planner.Rule;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -102,6 +103,11 @@ public record PipelineRequest(
                 ? this
                 : ApiJson.MAPPER.convertValue(
                         ApiJson.MAPPER.<ObjectNode>valueToTree(this).put("project", owner), PipelineRequest.class);
+    }
+
+    /** Whether it may use the work that other runs have stored, and store its own for them. */
+    public boolean reuses() {
+        return !plan.equals("naive") && !without.contains(Rule.REUSE.label());
     }
 
     /** The key whose run it repeats, if there is one. */

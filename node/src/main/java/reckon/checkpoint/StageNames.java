@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
-import reckon.plan.RunSettings;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.Stage;
@@ -37,25 +36,28 @@ public final class StageNames {
 
     private final Shelf shelf;
     private final StagePlan plan;
-    private final RunSettings settings;
+    private final String root;
+    private final String runId;
     private final boolean isPrivate;
     private final Map<Integer, Name> versions = new HashMap<>();
     private final Map<Integer, Output> outputs = new HashMap<>();
 
-    private StageNames(Shelf shelf, StagePlan plan, RunSettings settings, boolean isPrivate) {
+    private StageNames(Shelf shelf, StagePlan plan, String root, String runId, boolean isPrivate) {
         this.shelf = shelf;
         this.plan = plan;
-        this.settings = settings;
+        this.root = root;
+        this.runId = runId;
         this.isPrivate = isPrivate;
     }
 
     /**
      * The stages that may be stored. It takes time in proportion to the files.
      *
+     * @param root what the paths of input are relative to
      * @param isPrivate whether no other run may use any of them
      */
-    public static List<NamedStage> of(Shelf shelf, StagePlan plan, RunSettings settings, boolean isPrivate) {
-        var names = new StageNames(shelf, plan, settings, isPrivate);
+    public static List<NamedStage> of(Shelf shelf, StagePlan plan, String root, String runId, boolean isPrivate) {
+        var names = new StageNames(shelf, plan, root, runId, isPrivate);
         List<NamedStage> named = new ArrayList<>();
         for (Stage stage : plan.stages()) {
             if (names.isAFunctionOfItsName(stage)) {
@@ -79,7 +81,7 @@ public final class StageNames {
         boolean isOfThisRun = isPrivate || sources(stage).anyMatch(StageNames::isOfOneRun);
         List<String> steps = Lists.map(stage.steps(), Stage.Step::name);
         Name name = shelf.name(
-                new Parts(isOfThisRun ? settings.runId() : "", stage.tasks(), stage.splits(), stage.steps()),
+                new Parts(isOfThisRun ? runId : "", stage.tasks(), stage.splits(), stage.steps()),
                 part -> withoutIds(part, steps));
         List<Integer> sent = sinks(stage)
                 .flatMap(sink -> sink instanceof Stage.Sink.Send(int edge) ? Stream.of(edge) : Stream.empty())
@@ -124,8 +126,7 @@ public final class StageNames {
 
     private Name version(int source) {
         return versions.computeIfAbsent(
-                source,
-                _ -> SourceVersion.of(shelf, settings.input(), plan.sources().get(source)));
+                source, _ -> SourceVersion.of(shelf, root, plan.sources().get(source)));
     }
 
     private Stream<Source> sources(Stage stage) {

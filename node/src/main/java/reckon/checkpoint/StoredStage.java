@@ -137,7 +137,7 @@ public final class StoredStage {
         return new ReckonException(ReckonException.Kind.TRANSIENT, "it is gone or damaged, or the store is away");
     }
 
-    void keep(String run, List<Result> results, Path scratch) {
+    public void keep(String run, List<Result> results, Path scratch) {
         try (Bundle bundle = shelf.create(group, scratch)) {
             results.forEach(
                     result -> bundle.add(name(result.task(), Kind.RESULT, 0), FORMAT.pack(new Head(run, result, 0))));
@@ -146,7 +146,7 @@ public final class StoredStage {
     }
 
     /** Those of so many tasks that are stored. */
-    List<StoredWork.Task> find(int tasks) {
+    public List<StoredWork.Task> find(int tasks) {
         Map<Name, Entry> index = shelf.index(group);
         List<Entry> heads = IntStream.range(0, index.isEmpty() ? 0 : tasks)
                 .boxed()

@@ -3,9 +3,11 @@ package reckon.schedule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import reckon.plan.Lists;
 import reckon.protocol.NamedStage;
 import reckon.protocol.Order;
@@ -42,6 +44,7 @@ final class Checkpoints {
     private final long begunMillis;
     private final Map<Member, Upload> uploads = new LinkedHashMap<>();
     private final Map<Member, Long> restsUntilMillis = new HashMap<>();
+    private final Set<StageState> noted = new LinkedHashSet<>();
     private long nextResultsMillis;
     private long nextTallyMillis;
 
@@ -85,8 +88,9 @@ final class Checkpoints {
                 }
             });
         }
-        if (run.now >= nextResultsMillis && keepResults(cut.upTo(chosen))) {
+        if (run.now >= nextResultsMillis) {
             nextResultsMillis = run.now + PAUSE_MILLIS;
+            keepResults(cut, chosen);
         }
     }
 
@@ -114,7 +118,7 @@ final class Checkpoints {
                 }
             });
         }
-        keepResults(cut.upTo(chosen));
+        keepResults(cut, chosen);
     }
 
     /** By their holders. */
@@ -140,9 +144,11 @@ final class Checkpoints {
                 member, new Order.Store(run.name, Objects.requireNonNull(held.getFirst().stage.named), attempts));
     }
 
-    /** Returns whether there were any that the store lacks. */
-    private boolean keepResults(List<StageState> stages) {
-        boolean hasKept = false;
+    private void keepResults(Cut cut, List<StageState> chosen) {
+        List<StageState> stages = cut.upTo(chosen);
+        if (noted.addAll(stages)) {
+            work.note(cut.sparedMillis(List.copyOf(noted)));
+        }
         for (StageState stage : stages) {
             NamedStage named = Objects.requireNonNull(stage.named);
             List<Result> results = new ArrayList<>();
@@ -155,11 +161,10 @@ final class Checkpoints {
                 }
             }
             if (!results.isEmpty()) {
-                hasKept = true;
+
                 work.keep(named, Lists.map(results, named::withoutIds));
             }
         }
-        return hasKept;
     }
 
     void stored(Member member, Report.Stored report) {

@@ -3,6 +3,9 @@ package reckon.schedule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import reckon.plan.Lists;
 import reckon.plan.Scanned;
 import reckon.protocol.Result;
@@ -98,6 +101,15 @@ final class Cut {
     /** What storing so many of the stage's finished tasks would spare. */
     double behindMillis(StageState stage, int tasks) {
         return behindMillis[stage.id] * tasks / Math.max(1, stage.finished);
+    }
+
+    /** By their names, what the finished tasks of these stages took. */
+    SortedMap<String, Long> sparedMillis(List<StageState> stages) {
+        SortedMap<String, Long> millis = new TreeMap<>();
+        stages.forEach(stage -> millis.put(
+                Objects.requireNonNull(stage.named).name(),
+                1 + (long) stage.tasks.stream().mapToDouble(this::againMillis).sum()));
+        return millis;
     }
 
     /** These stages and all before them, as far as they have names. */

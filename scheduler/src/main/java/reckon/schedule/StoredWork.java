@@ -1,6 +1,7 @@
 package reckon.schedule;
 
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.protocol.NamedStage;
@@ -19,6 +20,9 @@ public interface StoredWork {
 
         @Override
         public void keep(Order.Tally tally) {}
+
+        @Override
+        public void note(SortedMap<String, Long> sparedMillis) {}
     };
 
     /**
@@ -43,4 +47,11 @@ public interface StoredWork {
     void keep(NamedStage stage, List<Result> results);
 
     void keep(Order.Tally tally);
+
+    /**
+     * For the plan of the key's next submission, which should come out with the same stages.
+     *
+     * @param sparedMillis by their names, what the stages took that need not run again
+     */
+    void note(SortedMap<String, Long> sparedMillis);
 }

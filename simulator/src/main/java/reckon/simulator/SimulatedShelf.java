@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -120,6 +121,10 @@ final class SimulatedShelf {
                 write(() -> results.forEach(result ->
                         group(stage).put("/" + result.task(), new Entry(new Task(result, run, null), List.of()))));
             }
+
+            /** Scenarios bring their own plans. */
+            @Override
+            public void note(SortedMap<String, Long> sparedMillis) {}
 
             @Override
             public void keep(Order.Tally tally) {

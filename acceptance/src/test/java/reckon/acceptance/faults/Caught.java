@@ -115,7 +115,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
 
     private static Caught when(Trial trial, Job job, Path input, Trap.Place place, BiPredicate<JsonNode, Node> moment) {
         try (Trap trap = new Trap(trial.cluster.workers, place)) {
-            Clients.Submission submission = trial.clients.submit(job, input);
+            Clients.Submission submission = trial.clients.submitAfresh(job, input);
             Node busy = hold(trial, trap, job.key(), moment, submission::isDone);
             Wait.until(
                     "the client has heard of its run", () -> !submission.state().isEmpty());

@@ -96,6 +96,13 @@ final class Clients implements AutoCloseable {
         return submit(job, request(job, input), asked);
     }
 
+    /** It has all of its work to do, whatever earlier jobs have stored. */
+    Submission submitAfresh(Job job, Path input) {
+        ObjectNode fields = ApiJson.MAPPER.valueToTree(request(job, input));
+        fields.withArray("without").add("reuse");
+        return submit(job, ApiJson.MAPPER.treeToValue(fields, PipelineRequest.class), cluster.coordinators);
+    }
+
     Submission submit(Job job, Path input, List<Node> asked, Instant deadline) {
         ObjectNode fields = ApiJson.MAPPER.valueToTree(request(job, input));
         return submit(

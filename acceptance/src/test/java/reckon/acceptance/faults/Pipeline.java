@@ -29,12 +29,14 @@ enum Pipeline {
     UNBILLED("SELECT series, no FROM published.bills", "unbilled", "bill", "number"),
     UNCLAIMED("SELECT series, no FROM published.bills", "unclaimed", "bill", "number"),
     UNBILLED_WITHOUT_NUMBERS("SELECT '' AS series, 0 AS no LIMIT 0", "unbilled", "bill"),
+    COSTLY("SELECT series, no FROM published.weighed", "costly", "weighed"),
+    COSTLY_EDITED("SELECT series, no FROM published.weighed", "costly", "reweighed"),
     ROLL_UP("SELECT '' AS series, 0 AS no LIMIT 0", "roll-up");
 
     /** Every number that a run published, with its series. */
     final String numbersQuery;
 
-    /** The files that make up the pipeline of a {@link Book}, between commas. */
+    /** The files that make up a pipeline which random clients do not run, between commas. */
     private final String parts;
 
     Pipeline(String numbersQuery, String... parts) {

@@ -9,9 +9,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
+import reckon.checkpoint.PlanNotes;
 import reckon.coordinator.member.Laps;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.ComparedRuns;
+import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.planning.RequestPlanner;
 import reckon.coordinator.records.InputVersions;
@@ -26,6 +28,7 @@ import reckon.plan.index.Amendment;
 import reckon.plan.published.RunProfile;
 import reckon.schedule.WorkerView;
 import reckon.warehouse.Warehouse;
+import reckon.work.Shelf;
 
 /** Makes the ledger's command for a submission, from a plan for the runs that are visible now. Its methods block. */
 public final class RunPlanner {
@@ -146,7 +149,7 @@ public final class RunPlanner {
                 view,
                 pinned == null ? _ -> {} : pinned::narrow,
                 laps,
-                planning -> new Billing(request, planning));
+                planning -> billingOf(submission, planning));
         if (pinned != null) {
             pinned.requireUnchangedIn(billing.stages().sources());
         }
@@ -165,6 +168,28 @@ public final class RunPlanner {
         }
         return new Planned(
                 laps.time("encoding", () -> submission.command(billing, profile, published, view.opened())), repeats);
+    }
+
+    /** A key whose last run has failed or lost its turn is planned so that it finds that run's stored work. */
+    private Billing billingOf(Submission submission, Planning planning) {
+        PipelineRequest request = submission.request();
+        var fresh = new Billing(request, planning);
+        if (majority.read(view -> view.run(submission.key()))
+                .filter(run -> run.state() == Run.State.FAILED || run.state() == Run.State.QUEUED)
+                .isEmpty()) {
+            return fresh;
+        }
+        Shelf shelf = requests.cluster().shelfOf(request);
+        return PlanNotes.find(shelf, submission.key())
+                .map(notes -> notes.orBetterThan(
+                        fresh.plan(),
+                        shelf,
+                        request.root(),
+                        planning.pipeline(),
+                        planning.statistics(),
+                        planning.options()))
+                .map(plan -> new Billing(request, planning.pipeline(), plan))
+                .orElse(fresh);
     }
 
     /** The ledger knows of a run that an earlier leader has submitted. */

@@ -183,9 +183,7 @@ public final class ClusterPlanning {
 
     /** The stored work that a request may use. */
     public Shelf shelfOf(PipelineRequest request) {
-        return RequestedOptions.reuses(request)
-                ? Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()))
-                : Shelf.none();
+        return request.reuses() ? Shelf.of(warehouse, Scope.of(request.project(), request.timeZone())) : Shelf.none();
     }
 
     private Catalog catalogOf(PipelineRequest request, SortedMap<String, RemoteSite> machines, InputSite spread) {

@@ -43,11 +43,6 @@ public final class RequestedOptions {
                         .orElseThrow(() -> wrong("edges are auto, stream, keep or durable, not '" + edges + "'"));
     }
 
-    /** Known before the cluster is. */
-    static boolean reuses(PipelineRequest request) {
-        return !request.plan().equals("naive") && !request.without().contains(Rule.REUSE.label());
-    }
-
     private static ReckonException wrong(String message) {
         return new ReckonException(ReckonException.Kind.USAGE, message);
     }

@@ -6,8 +6,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reckon.api.PipelineRequest;
-import reckon.checkpoint.ShelvedRun;
 import reckon.coordinator.commit.Decisions;
 import reckon.coordinator.records.ActiveRun;
 import reckon.coordinator.records.AdmittedPlan;
@@ -15,15 +13,12 @@ import reckon.input.Parallel;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
-import reckon.planner.Rule;
 import reckon.planner.revise.ChecksAlone;
 import reckon.schedule.RunFigures;
 import reckon.schedule.Scheduler;
 import reckon.schedule.StoredWork;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
-import reckon.sql.lower.Clock;
-import reckon.sql.text.Fragment;
 
 /** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
 final class LiveRun implements HostedRun {
@@ -85,15 +80,7 @@ final class LiveRun implements HostedRun {
         // A run that is made again is held to its record, so it reads its input.
         return active.run().state().isCommitted()
                 ? StoredWork.NONE
-                : new ShelvedRun(stages(), settings(), this::sharesNoWork, decisions.scratch(), schedulersThread);
-    }
-
-    /** Once it is bound, the clock is a constant like any other, so only the text shows which stages might rest on it. */
-    private boolean sharesNoWork() {
-        PipelineRequest request = active.plan().request();
-        return request.without().contains(Rule.REUSE.label())
-                || request.plan().equals("naive")
-                || Clock.isMentioned(Fragment.of(request.sql()));
+                : new ShelvedRun(active, decisions.scratch(), schedulersThread);
     }
 
     @Override

@@ -1,56 +1,63 @@
-package reckon.checkpoint;
+package reckon.coordinator.running;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.PipelineRequest;
+import reckon.checkpoint.Latest;
+import reckon.checkpoint.PlanNotes;
+import reckon.checkpoint.StageNames;
+import reckon.checkpoint.StoredStage;
+import reckon.coordinator.records.ActiveRun;
 import reckon.input.Parallel;
 import reckon.plan.PlanningThread;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
-import reckon.plan.StoredFormat;
 import reckon.protocol.NamedStage;
 import reckon.protocol.Order;
 import reckon.protocol.Result;
 import reckon.schedule.StoredWork;
-import reckon.work.Bundle;
-import reckon.work.Name;
+import reckon.sql.lower.Clock;
+import reckon.sql.text.Fragment;
 import reckon.work.Shelf;
 
 /** The shelf as the scheduler sees it for one execution. Each request has a thread of its own. */
-public final class ShelvedRun implements StoredWork {
+final class ShelvedRun implements StoredWork {
     private static final Logger LOG = LoggerFactory.getLogger(ShelvedRun.class);
-    private static final StoredFormat FORMAT = new StoredFormat(1);
     private static final int LOOKS_AT_ONCE = 16;
 
-    /** Of this process. So many pile up only while the store is away. */
-    private static final Semaphore WRITES = new Semaphore(1_024);
+    /** Of this process. So many pile up only while the store is away, and more are dropped. */
+    private static final Semaphore WRITES = new Semaphore(512);
 
     private record TallyOf(String runId) {}
 
+    private final ActiveRun active;
     private final StagePlan plan;
     private final RunSettings settings;
-    private final BooleanSupplier isPrivate;
     private final Path scratch;
     private final Executor schedulersThread;
 
     /** Made by the first look. Looks follow each other. */
     private volatile @Nullable List<NamedStage> names;
 
-    /** @param isPrivate whether the run shares no stored work with others */
-    public ShelvedRun(
-            StagePlan plan, RunSettings settings, BooleanSupplier isPrivate, Path scratch, Executor schedulersThread) {
-        this.plan = plan;
-        this.settings = settings;
-        this.isPrivate = isPrivate;
+    ShelvedRun(ActiveRun active, Path scratch, Executor schedulersThread) {
+        this.active = active;
+        this.plan = active.stages();
+        this.settings = active.settings();
         this.scratch = scratch;
         this.schedulersThread = schedulersThread;
+    }
+
+    /** Once it is bound, the clock is a constant like any other, so only the text shows that stages may rest on it. */
+    private boolean sharesNoWork() {
+        PipelineRequest request = active.plan().request();
+        return !request.reuses() || Clock.isMentioned(Fragment.of(request.sql()));
     }
 
     @Override
@@ -65,10 +72,11 @@ public final class ShelvedRun implements StoredWork {
 
     private Found look() {
         Shelf shelf = Shelf.of(settings);
-        var tally = Parallel.start("stored-work", () -> tallyOn(shelf));
+        var tally = Parallel.start("stored-work", () -> tallyOn(shelf).get());
         List<NamedStage> named = names;
         if (named == null) {
-            named = PlanningThread.call(() -> StageNames.of(shelf, plan, settings, isPrivate.getAsBoolean()));
+            named = PlanningThread.call(
+                    () -> StageNames.of(shelf, plan, settings.input(), settings.runId(), sharesNoWork()));
             names = named;
         }
         List<Stage> stages = Parallel.map(
@@ -81,11 +89,8 @@ public final class ShelvedRun implements StoredWork {
         return new Found(stages, Parallel.await(tally).orElse(null));
     }
 
-    private Optional<Order.Tally> tallyOn(Shelf shelf) {
-        Name name = shelf.name(new TallyOf(settings.runId()));
-        return Optional.ofNullable(shelf.index(name).get(name))
-                .flatMap(entry -> shelf.read(name, List.of(entry)).next())
-                .map(bytes -> FORMAT.unpack(bytes, Order.Tally.class, "A run's tally"));
+    private Latest<Order.Tally> tallyOn(Shelf shelf) {
+        return new Latest<>(shelf, new TallyOf(settings.runId()), Order.Tally.class);
     }
 
     @Override
@@ -96,11 +101,17 @@ public final class ShelvedRun implements StoredWork {
 
     @Override
     public void keep(Order.Tally tally) {
+        write(shelf -> tallyOn(shelf).put(tally, scratch));
+    }
+
+    @Override
+    public void note(SortedMap<String, Long> sparedMillis) {
         write(shelf -> {
-            Name name = shelf.name(new TallyOf(settings.runId()));
-            try (Bundle bundle = shelf.create(name, scratch)) {
-                bundle.add(name, FORMAT.pack(tally));
-                var _ = bundle.finishOrDrop();
+            // An inquest's plan is none that a submission would get.
+            if (active.plan().inquest() == null && !sharesNoWork()) {
+                PlanningThread.call(() -> PlanNotes.of(
+                                shelf, settings.input(), plan, active.plan().revisable(), sparedMillis))
+                        .keep(shelf, active.run().key(), scratch);
             }
         });
     }
@@ -110,6 +121,8 @@ public final class ShelvedRun implements StoredWork {
             Thread.ofVirtual().name("stored-work").start(() -> {
                 try {
                     request.accept(Shelf.of(settings));
+                } catch (RuntimeException e) {
+                    LOG.warn("Run {} could not store its work", settings.runId(), e);
                 } finally {
                     WRITES.release();
                 }
