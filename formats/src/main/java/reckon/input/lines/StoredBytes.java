@@ -12,6 +12,7 @@ final class StoredBytes extends InputStream {
 
     private final OpenFile file;
     private final long end;
+    private final boolean isWholeFile;
     private long position;
     private long expected;
     private int heldBack;
@@ -20,6 +21,7 @@ final class StoredBytes extends InputStream {
         this.file = file;
         position = range.start();
         end = range.end();
+        isWholeFile = readAhead && position == 0 && end == file.size();
         expected = readAhead ? position : end;
         if (readAhead) {
             file.foresee(List.of(List.of(range)));
@@ -29,6 +31,11 @@ final class StoredBytes extends InputStream {
 
     long position() {
         return position;
+    }
+
+    /** Whether its reader wants all of the file. */
+    boolean isWholeFile() {
+        return isWholeFile;
     }
 
     /** Gives the last byte in a read of its own. */

@@ -130,6 +130,14 @@ public final class TextFile {
         return new StoredBytes(file, new ByteRange(start, file.size()), false);
     }
 
+    /** The JDK's reader ends without a word at anything that is not another member. */
+    static InputStream inflating(InputStream stored) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(new BufferedInputStream(stored, BUFFER_BYTES))
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
     private static long lineEnds(byte[] text, int length, byte lineEnd) {
         return IntStream.range(0, length).filter(at -> text[at] == lineEnd).count();
     }
@@ -178,12 +186,7 @@ public final class TextFile {
         private Text(StoredBytes stored, Charset encoding) {
             try {
                 InputStream bytes = switch (compression) {
-                    // The JDK's reader ends without a word at anything that is not another member.
-                    case "gzip" ->
-                        GzipCompressorInputStream.builder()
-                                .setInputStream(new BufferedInputStream(stored, BUFFER_BYTES))
-                                .setDecompressConcatenated(true)
-                                .get();
+                    case "gzip" -> stored.isWholeFile() ? new WholeGzip(stored, file.size(), TextFile::inflating) : inflating(stored);
                     // It overlooks a cut frame that comes in one read with the end of a whole one.
                     case "zstd" -> new ZstdInputStreamNoFinalizer(stored.withLastByteApart());
                     default -> stored;
