@@ -111,6 +111,7 @@ class SettlementPlanTest {
         assertThat(Json.TEXT.treeToValue(json, Explanation.class)).isEqualTo(explanation);
         assertThat(explanation.text())
                 .containsPattern("consensus rounds +15 +1\n")
+                .containsPattern("fetched +[\\d.]+ .B +[\\d.]+ .B\n")
                 .containsPattern("dedup by shipment_id +sealed .* already partitioned by shipment_id")
                 .containsPattern("dedup[a-z, ]*  +dedup events")
                 .contains("stays after the dedup");

@@ -30,6 +30,7 @@ import reckon.planner.stage.Planned;
  * seconds are estimates.
  *
  * @param rounds after admission, publication included
+ * @param fetchedBytes of the input and of stored rows; null in a plan that an earlier release has stored
  * @param costs what the prices of the edges rest on
  * @param agreements the names of the items of each round before publication
  * @param naive the plan that agrees at every step where it is written, if it was planned too
@@ -40,6 +41,7 @@ public record Explanation(
         int tasks,
         double seconds,
         @JsonProperty("shuffled_bytes") long shuffledBytes,
+        @JsonProperty("fetched_bytes") @Nullable Long fetchedBytes,
         List<StageLine> stages,
         List<EdgeLine> edges,
         List<CostLine> costs,
@@ -124,6 +126,7 @@ public record Explanation(
                 plan.stages().stream().mapToInt(Stage::tasks).sum(),
                 planned.seconds(),
                 planned.shuffledBytes(),
+                FetchedBytes.of(plan),
                 plan.stages().stream().map(Explanation::line).toList(),
                 plan.edges().stream()
                         .map(edge -> line(edge, receives, planned.prices().get(edge.id())))

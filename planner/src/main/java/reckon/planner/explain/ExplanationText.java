@@ -45,6 +45,7 @@ final class ExplanationText {
         rows.add(row("waits", plan -> Integer.toString(plan.waits())));
         rows.add(row("stages", plan -> Integer.toString(plan.stages().size())));
         rows.add(row("tasks", plan -> Integer.toString(plan.tasks())));
+        rows.add(row("fetched", plan -> plan.fetchedBytes() == null ? "" : bytes(plan.fetchedBytes())));
         rows.add(row("shuffled", plan -> bytes(plan.shuffledBytes())));
         rows.add(row("time", plan -> seconds(plan.seconds())));
         tables.section("Plan (rows, bytes and times are estimates)", rows);
