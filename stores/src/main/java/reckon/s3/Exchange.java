@@ -134,7 +134,7 @@ final class Exchange implements ExecutableHttpRequest {
             }
             return HttpExecuteResponse.builder()
                     .response(head.build())
-                    .responseBody(AbortableInputStream.create(body, this::abort))
+                    .responseBody(AbortableInputStream.create(body, this))
                     .build();
         } catch (HttpException e) {
             throw new IOException(e.getMessage(), e);

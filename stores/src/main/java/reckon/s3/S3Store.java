@@ -108,12 +108,12 @@ public final class S3Store {
 
     /** Every object whose key starts with the prefix. */
     public List<Listed> list(String bucket, String prefix) {
-        return pages(listing(bucket, prefix).build(), page -> objectsOf(bucket, page));
+        return objectsOf(listing(bucket, prefix));
     }
 
     /** Those of them that follow a key. */
     public List<Listed> listFrom(String bucket, String prefix, String afterKey) {
-        return pages(listing(bucket, prefix).startAfter(afterKey).build(), page -> objectsOf(bucket, page));
+        return objectsOf(listing(bucket, prefix).startAfter(afterKey));
     }
 
     /** See {@link WideListing}, also for what the action must expect. */
@@ -132,26 +132,15 @@ public final class S3Store {
     }
 
     private Page page(String bucket, WideListing.Request request) {
-        ListObjectsV2Response page = ask(
-                new S3Address(bucket, request.prefix()),
-                listing(bucket, request.prefix())
-                        .startAfter(request.after())
-                        .continuationToken(request.token())
-                        .delimiter(request.isShallow() ? "/" : null)
-                        .build());
-        return new Page(
-                objectsOf(bucket, page),
-                page.commonPrefixes().stream().map(CommonPrefix::prefix).toList(),
-                page.isTruncated() ? page.nextContinuationToken() : null);
+        return ask(listing(bucket, request.prefix())
+                .startAfter(request.after())
+                .continuationToken(request.token())
+                .delimiter(request.isShallow() ? "/" : null));
     }
 
     /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */
     public List<Listed> listAfter(S3Address folder, String key, int atMost) {
-        ListObjectsV2Request request = listing(folder.bucket(), folder.folderPrefix())
-                .startAfter(key)
-                .maxKeys(atMost)
-                .build();
-        return objectsOf(folder.bucket(), ask(folder, request));
+        return ask(listing(folder.bucket(), folder.folderPrefix()).startAfter(key).maxKeys(atMost)).objects();
     }
 
     /** Whether the store or the source of keys refused this process, which says nothing of another machine's. */
@@ -213,70 +202,46 @@ public final class S3Store {
         });
     }
 
-    /** XML cannot hold most control characters, so keys travel encoded. The SDK decodes them. */
+    /** XML cannot hold most control characters, so keys travel encoded. */
     private static ListObjectsV2Request.Builder listing(String bucket, String prefix) {
         return ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
     }
 
-    private static List<Listed> objectsOf(String bucket, ListObjectsV2Response page) {
-        return page.contents().stream()
-                .map(object -> new Listed(new S3Address(bucket, object.key()), object.size(), object.eTag()))
-                .toList();
-    }
-
-    private ListObjectsV2Response ask(S3Address place, ListObjectsV2Request request) {
-        return gateways.race("list " + place, client -> whole(client.listObjectsV2(request)));
-    }
-
-    private static ListObjectsV2Response whole(ListObjectsV2Response page) throws EOFException {
-        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
-            throw new EOFException("the listing does not say where it goes on");
-        }
-        return page;
+    private Page ask(ListObjectsV2Request.Builder builder) {
+        ListObjectsV2Request request = builder.build();
+        return gateways.race(
+                "list " + new S3Address(request.bucket(), request.prefix()),
+                client -> ListingPages.ask(client, request));
     }
 
     /** The names of the folders directly below one. */
     public List<String> listFolders(S3Address folder) {
         String prefix = folder.folderPrefix();
-        return pages(
-                listing(folder.bucket(), prefix).delimiter("/").build(),
-                page -> page.commonPrefixes().stream()
-                        .map(CommonPrefix::prefix)
-                        .map(child -> child.substring(prefix.length(), child.length() - 1))
-                        .toList());
+        return pages(listing(folder.bucket(), prefix).delimiter("/"))
+                .flatMap(page -> page.folders().stream())
+                .map(child -> child.substring(prefix.length(), child.length() - 1))
+                .toList();
     }
 
     /** The keys and prefixes directly below a folder, which are asked for as they are taken. The first page is short. */
     public Stream<String> children(S3Address folder) {
-        ListObjectsV2Request first =
-                listing(folder.bucket(), folder.folderPrefix()).delimiter("/").build();
-        return Stream.iterate(
-                        ask(folder, first.toBuilder().maxKeys(SHORT_PAGE).build()),
-                        Objects::nonNull,
-                        page -> page.isTruncated()
-                                ? ask(
-                                        folder,
-                                        first.toBuilder()
-                                                .continuationToken(page.nextContinuationToken())
-                                                .build())
-                                : null)
+        return pages(listing(folder.bucket(), folder.folderPrefix()).delimiter("/").maxKeys(SHORT_PAGE))
                 .flatMap(page -> Stream.concat(
-                        page.contents().stream().map(S3Object::key),
-                        page.commonPrefixes().stream().map(CommonPrefix::prefix)));
+                        page.objects().stream().map(object -> object.address().key()), page.folders().stream()));
     }
 
-    private <T> List<T> pages(ListObjectsV2Request first, Function<ListObjectsV2Response, List<T>> contents) {
-        S3Address place = new S3Address(first.bucket(), first.prefix());
-        List<T> all = new ArrayList<>();
-        String token = null;
-        do {
-            ListObjectsV2Request request =
-                    first.toBuilder().continuationToken(token).build();
-            ListObjectsV2Response page = ask(place, request);
-            all.addAll(contents.apply(page));
-            token = page.isTruncated() ? page.nextContinuationToken() : null;
-        } while (token != null);
+    private List<Listed> objectsOf(ListObjectsV2Request.Builder first) {
+        List<Listed> all = new ArrayList<>();
+        pages(first).forEach(page -> all.addAll(page.objects()));
         return all;
+    }
+
+    /** All but the first are as long as the store makes them. */
+    private Stream<Page> pages(ListObjectsV2Request.Builder request) {
+        return Stream.iterate(
+                ask(request),
+                Objects::nonNull,
+                page -> page.next() == null ? null : ask(request.maxKeys(null).continuationToken(page.next())));
     }
 
     /**
