@@ -334,7 +334,8 @@ final class Gateways {
                         .credentialsProvider(credentials)
                         // Stated, because the mode "auto" would ask the instance metadata.
                         .defaultsMode(DefaultsMode.STANDARD)
-                        .overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()).addExecutionInterceptor(new ListingPages()))
+                        .overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry())
+                                .addExecutionInterceptor(new ListingPages()))
                         // The SDK sends its checksums in a trailer, which not every store knows. See Uploads.
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

@@ -91,7 +91,9 @@ final class ListingPages implements ExecutionInterceptor {
                                 new S3Address(bucket, decoded.apply(field(object, "Key"))),
                                 Long.parseLong(field(object, "Size")),
                                 // Some stores give none for the marks of folders.
-                                field(object, "Size").equals("0") ? object.getOrDefault("ETag", "") : field(object, "ETag"))),
+                                field(object, "Size").equals("0")
+                                        ? object.getOrDefault("ETag", "")
+                                        : field(object, "ETag"))),
                 Lists.map(folders, folder -> decoded.apply(field(folder, "Prefix"))),
                 goesOn ? about.get("NextContinuationToken") : null);
     }

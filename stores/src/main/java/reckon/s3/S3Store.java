@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
@@ -24,17 +23,14 @@ import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * An object store. Any thread may call. Calls block, survive throttling, time-outs and lost gateways, and fail by a
@@ -140,7 +136,10 @@ public final class S3Store {
 
     /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */
     public List<Listed> listAfter(S3Address folder, String key, int atMost) {
-        return ask(listing(folder.bucket(), folder.folderPrefix()).startAfter(key).maxKeys(atMost)).objects();
+        return ask(listing(folder.bucket(), folder.folderPrefix())
+                        .startAfter(key)
+                        .maxKeys(atMost))
+                .objects();
     }
 
     /** Whether the store or the source of keys refused this process, which says nothing of another machine's. */
@@ -225,7 +224,9 @@ public final class S3Store {
 
     /** The keys and prefixes directly below a folder, which are asked for as they are taken. The first page is short. */
     public Stream<String> children(S3Address folder) {
-        return pages(listing(folder.bucket(), folder.folderPrefix()).delimiter("/").maxKeys(SHORT_PAGE))
+        return pages(listing(folder.bucket(), folder.folderPrefix())
+                        .delimiter("/")
+                        .maxKeys(SHORT_PAGE))
                 .flatMap(page -> Stream.concat(
                         page.objects().stream().map(object -> object.address().key()), page.folders().stream()));
     }

@@ -74,7 +74,7 @@ class S3StoreTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"NONE", "HOLD", "DENY", "DROP_CONDITION"})
+            names = {"NONE", "HOLD", "DENY", "DROP_CONDITION", "DROP_IF_MATCH", "HOLD_WITHOUT_IF_MATCH"})
     void everyOtherRequestFailsAndNothingIsLost(Fault fault) throws IOException {
         byte[] bytes = randomBytes(100_000);
         S3Address object = bucket.resolve("a b/c+d%.parquet");

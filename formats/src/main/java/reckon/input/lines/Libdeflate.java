@@ -40,7 +40,8 @@ final class Libdeflate {
                     linker.downcallHandle(
                             library.findOrThrow("libdeflate_free_decompressor"), FunctionDescriptor.ofVoid(ADDRESS))));
         } catch (LinkageError e) {
-            LoggerFactory.getLogger(Libdeflate.class).info("gzip is inflated by the JDK, which is slower: {}", e.toString());
+            LoggerFactory.getLogger(Libdeflate.class)
+                    .info("gzip is inflated by the JDK, which is slower: {}", e.toString());
             return Optional.empty();
         }
     }

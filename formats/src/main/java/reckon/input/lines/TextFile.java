@@ -186,7 +186,10 @@ public final class TextFile {
         private Text(StoredBytes stored, Charset encoding) {
             try {
                 InputStream bytes = switch (compression) {
-                    case "gzip" -> stored.isWholeFile() ? new WholeGzip(stored, file.size(), TextFile::inflating) : inflating(stored);
+                    case "gzip" ->
+                        stored.isWholeFile()
+                                ? new WholeGzip(stored, file.size(), TextFile::inflating)
+                                : inflating(stored);
                     // It overlooks a cut frame that comes in one read with the end of a whole one.
                     case "zstd" -> new ZstdInputStreamNoFinalizer(stored.withLastByteApart());
                     default -> stored;

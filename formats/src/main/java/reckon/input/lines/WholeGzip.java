@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WholeGzip extends InputStream {
     /** Outside the heap, for the whole process. It is what a worker leaves for DuckDB's uncounted memory, which a scan does not use. */
-    private static final Semaphore ROOM = new Semaphore(
-            (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 12));
+    private static final Semaphore ROOM =
+            new Semaphore((int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 12));
 
     private static final int LEAST_BYTES = 64 << 10;
     private static final int COPIED_BYTES = 128 << 10;

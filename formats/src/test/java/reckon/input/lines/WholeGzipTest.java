@@ -49,7 +49,8 @@ class WholeGzipTest {
         byte[] flipped = gzip.clone();
         flipped[flipped.length / 2] ^= 1;
         byte[] trailer = Arrays.copyOfRange(gzip, gzip.length - 8, gzip.length);
-        for (byte[] bad : new byte[][] {flipped, Arrays.copyOf(gzip, gzip.length - 1), ArrayUtils.addAll(gzip, trailer)}) {
+        for (byte[] bad :
+                new byte[][] {flipped, Arrays.copyOf(gzip, gzip.length - 1), ArrayUtils.addAll(gzip, trailer)}) {
             assertThatThrownBy(() -> read(bad, AMPLE)).isInstanceOf(IOException.class);
         }
     }

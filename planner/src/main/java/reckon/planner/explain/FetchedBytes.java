@@ -32,7 +32,8 @@ final class FetchedBytes {
                 .flatMap(List::stream)
                 .mapToDouble(split -> {
                     Source.PinnedFile file = source.files().get(split.file());
-                    double whole = stored.has(split.file()) ? stored.bytesOf(split.file()) : needed * (double) file.bytes();
+                    double whole =
+                            stored.has(split.file()) ? stored.bytesOf(split.file()) : needed * (double) file.bytes();
                     return whole * (split.endPiece() - split.firstPiece()) / Math.max(1, file.pieces());
                 })
                 .sum();
@@ -42,7 +43,8 @@ final class FetchedBytes {
         if (!source.spec().format().isColumnar()) {
             return 1;
         }
-        double all = source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum();
+        double all =
+                source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum();
         double needed = scan.columns().stream()
                 .mapToDouble(column -> source.storedBytes(column.name()))
                 .sum();
