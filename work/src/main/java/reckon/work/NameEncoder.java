@@ -113,10 +113,10 @@ final class NameEncoder {
         values.forEach(this::add);
     }
 
-    /** By its chars if it may have lone surrogates, of all of which an encoder makes one question mark. */
+    /** By its chars unless it is Latin-1, since an encoder would make one question mark of all lone surrogates. */
     private void putText(String text) {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        if (bytes.length == text.length() && text.indexOf('?') < 0) {
+        byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+        if (new String(bytes, StandardCharsets.ISO_8859_1).equals(text)) {
             putBytes('s', bytes);
             return;
         }
