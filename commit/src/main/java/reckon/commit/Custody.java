@@ -215,13 +215,15 @@ public final class Custody {
     }
 
     public Later<Done> recordFailure(String runId) {
-        return verify().then(isInStep -> Later.onlyIf(
-                isInStep,
-                () -> term.ask(new Request.RecordFailure(runId)).run(_ -> {
-                    Set<String> all = new HashSet<>(recordedFailures);
-                    all.add(runId);
-                    recordedFailures = Collections.unmodifiableSet(all);
-                })));
+        return term.secure()
+                .then(_ -> verify())
+                .then(isInStep -> Later.onlyIf(
+                        isInStep,
+                        () -> term.ask(new Request.RecordFailure(runId)).run(_ -> {
+                            Set<String> all = new HashSet<>(recordedFailures);
+                            all.add(runId);
+                            recordedFailures = Collections.unmodifiableSet(all);
+                        })));
     }
 
     /** Gives how many runs the ledger has learnt. */
@@ -233,6 +235,10 @@ public final class Custody {
 
     /** Gives a committed run its entry, even if it has to wait for its turn. Gives false if another writer came first. */
     public Later<Boolean> enter(Publication run) {
+        return Later.onlyIf(!isEntered(run), term::secure).then(_ -> enterSecured(run));
+    }
+
+    private Later<Boolean> enterSecured(Publication run) {
         return turns.run(() -> Later.onlyIf(
                         !isEntered(run) && isCommitted(run),
                         () -> append(seriesBefore(run.receipt()), run)
@@ -304,7 +310,7 @@ public final class Custody {
             });
             return Logbook.merged(last.series(), started).equals(last.series())
                     ? Later.of(true)
-                    : append(started, null).map(Optional::isPresent);
+                    : term.secure().then(_ -> append(started, null)).map(Optional::isPresent);
         });
     }
 
@@ -335,8 +341,9 @@ public final class Custody {
      * that write decides, whoever has been paused. Its numbers are returned if neither a manifest nor an entry has had them.
      */
     public Later<Done> makeVoid(Receipt run) {
-        return turns.run(() -> look().then(_ ->
-                standing instanceof Standing.InStep(Logbook.Entry last) && isWaiting(run)
+        return turns.run(() -> term.secure()
+                .then(_ -> look())
+                .then(_ -> standing instanceof Standing.InStep(Logbook.Entry last) && isWaiting(run)
                         ? bar(run).then(isBarred -> enterAsVoid(run, isBarred, last))
                         : Later.done()));
     }

@@ -20,6 +20,9 @@ public interface Effects {
     /** To be answered with {@link Committer#answered}. */
     void submit(Command command, Later<Outcome> answer);
 
+    /** Likewise, once nothing that this member has applied so far can be lost without an operator. */
+    void secure(Later<Outcome> answer);
+
     /** To be answered with {@link Committer#answered} or {@link Committer#failed}. */
     <T> void ask(Request<T> request, Later<T> answer);
 

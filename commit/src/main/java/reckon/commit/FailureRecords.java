@@ -54,7 +54,8 @@ final class FailureRecords {
                 // The routine look reports a warehouse that fails.
                 Later<Done> written = custody.recordFailure(runId)
                         .run(_ -> confirmWhatLasts())
-                        .recover(ReckonException.class, _ -> term.after(RETRY));
+                        .recover(ReckonException.class, _ -> term.after(RETRY))
+                        .recover(NoMajority.class, _ -> term.after(RETRY));
                 written.atEnd(() -> underWay.remove(runId));
                 term.detach(written);
             }

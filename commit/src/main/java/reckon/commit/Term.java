@@ -68,12 +68,26 @@ final class Term {
 
     /** The reply may be a refusal. */
     Later<Reply> apply(Command command) {
-        return submit(command).map(outcome -> switch (outcome) {
+        return submit(command).map(Term::replyOf);
+    }
+
+    /**
+     * A majority that goes on by itself may drop the latest entries, while their leader still lives. So this comes between
+     * reading a decision and acting on it in the warehouse.
+     */
+    Later<Done> secure() {
+        Later<Outcome> answer = new Later<>();
+        unsent.add(() -> effects.secure(answer));
+        return answer.map(Term::replyOf).ignored();
+    }
+
+    private static Reply replyOf(Outcome outcome) {
+        return switch (outcome) {
             case Outcome.Applied applied -> applied.reply();
             case Outcome.NotSubmitted refused -> throw new NoMajority(refused.reason());
             case Outcome.Rejected refused -> throw new ReckonException(ReckonException.Kind.DATA, refused.reason());
             case Outcome.Unknown unknown -> throw new NoMajority(unknown.reason());
-        });
+        };
     }
 
     /** As {@link #apply}, but a refusal is the user's mistake. */

@@ -46,6 +46,11 @@ final class ScriptedHost implements Effects {
     }
 
     @Override
+    public void secure(Later<Outcome> answer) {
+        outcomes.add(answer);
+    }
+
+    @Override
     public <T> void ask(Request<T> request, Later<T> answer) {
         requests.add(request);
         answers.add(answer);

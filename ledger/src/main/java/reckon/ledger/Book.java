@@ -54,8 +54,10 @@ final class Book implements LedgerView {
             List<Change.Remembered> remembered,
             List<String> unconfirmedFailures,
             SortedMap<String, Long> machines,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Project> projects) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Project> projects,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) Integer era) {
         Stored {
+            era = Objects.requireNonNullElse(era, 0);
             projects = Objects.requireNonNullElse(projects, List.of());
             machines = Objects.requireNonNullElse(machines, Collections.emptySortedMap());
             unconfirmedFailures = Objects.requireNonNullElse(unconfirmedFailures, List.of());
@@ -103,6 +105,7 @@ final class Book implements LedgerView {
     private SortedMap<String, Long> machines = Collections.emptySortedMap();
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
+    private int era;
     private final List<Change> changes = new ArrayList<>();
     private final Turns turns = new Turns(this);
 
@@ -141,6 +144,7 @@ final class Book implements LedgerView {
         forgetPublished();
         ledgerIds.addAll(stored.ledgerIds());
         appliedIndex = stored.appliedIndex();
+        era = stored.era();
         series.putAll(stored.series());
         stored.projects().forEach(this::store);
         for (Run run : Lists.join(older, stored.runs())) {
@@ -195,7 +199,8 @@ final class Book implements LedgerView {
                 List.copyOf(remembered.values()),
                 unconfirmedFailures(),
                 machines,
-                projects());
+                projects(),
+                era);
     }
 
     /** Begins a decision. */
@@ -211,6 +216,15 @@ final class Book implements LedgerView {
 
     void identify(String ledgerId) {
         make(new Change.Identified(ledgerId));
+    }
+
+    void beginEra(int number) {
+        make(new Change.EraBegun(number));
+    }
+
+    @Override
+    public int era() {
+        return era;
     }
 
     /** Ids tell the ledger and the decision. The time keeps them new even if every disk is rolled back. */
@@ -337,6 +351,7 @@ final class Book implements LedgerView {
         switch (change) {
             case Change.Baseline baseline -> load(List.of(), baseline.book());
             case Change.Identified identified -> ledgerIds.add(identified.ledgerId());
+            case Change.EraBegun begun -> era = begun.era();
             case Change.Recorded recorded -> store(recorded.run());
             case Change.Dropped(String runId) -> forget(runId);
             case Change.Planned planned ->

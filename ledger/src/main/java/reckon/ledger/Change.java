@@ -21,6 +21,8 @@ sealed interface Change {
 
     record Identified(String ledgerId) implements Change {}
 
+    record EraBegun(int era) implements Change {}
+
     /** In place of its key's earlier run. What its state no longer needs is dropped. */
     record Recorded(Run run) implements Change {}
 

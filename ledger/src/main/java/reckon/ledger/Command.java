@@ -318,4 +318,10 @@ public sealed interface Command {
 
     /** Gives the ledger its id: once at first, and again after a recovery that may have lost entries. */
     record Identify(String ledgerId) implements Command {}
+
+    /**
+     * Notes that a majority has gone on by itself, perhaps without some entries that no client was told of. Workers may have
+     * acted on those, so every run that has an execution gets one with a number that no earlier era has used.
+     */
+    record BeginEra(int era) implements Command {}
 }

@@ -16,7 +16,8 @@ import reckon.ledger.Reply.Verdict;
  * What the ledger holds for an undecided run besides its record. It is a stored format.
  *
  * @param seen the sorted ids of the runs that {@code published/} showed to the plan
- * @param number from 0; each restart adds one, and a run that loses its turn goes on at the next thousand
+ * @param number from 0; each restart adds one, and a run that loses its turn goes on at the next thousand.
+ *     An era begins at its million.
  * @param series where the series stood when the run's turn came; empty while it is queued
  * @param agreed the accepted items, by name
  * @param stillSinceMillis since when nothing of the run has moved, or 0 unless a leader has noted that
@@ -30,6 +31,7 @@ public record Execution(
         SortedSet<String> lost,
         long stillSinceMillis) {
     private static final int NUMBERS_A_TURN = 1000;
+    private static final int NUMBERS_AN_ERA = 1000 * NUMBERS_A_TURN;
 
     public Execution {
         seen = Objects.requireNonNullElse(seen, List.of());
@@ -57,6 +59,10 @@ public record Execution(
     /** Never the next number, whose execution may inherit the work of this one. */
     int nextTurn() {
         return ((number + 1) / NUMBERS_A_TURN + 1) * NUMBERS_A_TURN;
+    }
+
+    int firstIn(int era) {
+        return Math.max(era * NUMBERS_AN_ERA, nextTurn());
     }
 
     Execution begun(int newNumber, SortedMap<String, Long> seriesSeen) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.Project;
@@ -90,6 +91,7 @@ public final class LedgerState {
             case Command.AdvanceSeries advance -> new SeriesMoves(book).advance(advance.name(), advance.last());
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
+            case Command.BeginEra begin -> beginEra(begin.era());
             case Command.NoteMachines note -> noteMachines(note);
             case Command.Measure measure -> measure(measure.news());
             case Command.Check check -> note(check.check());
@@ -226,6 +228,19 @@ public final class LedgerState {
     private void learn(Receipt receipt) {
         receipt.seriesEnds().forEach(book::advanceSeries);
         book.put(Run.of(receipt));
+    }
+
+    private Reply beginEra(int era) {
+        if (era > book.era()) {
+            book.beginEra(era);
+            Stream.concat(
+                            book.undecided().stream().map(Run::id),
+                            book.unpublished().stream().map(run -> run.receipt().runId()))
+                    .toList()
+                    .forEach(runId -> book.execution(runId)
+                            .ifPresent(last -> book.begin(runId, last.firstIn(era), last.series())));
+        }
+        return new Reply.Done();
     }
 
     private Reply identify(String ledgerId) {

@@ -24,6 +24,9 @@ public interface LedgerView {
     /** Every id that it has had, the present one last. */
     List<String> ledgerIds();
 
+    /** That of the last {@link Command.BeginEra}, or 0. */
+    int era();
+
     /** The number of the last decision that changed it. */
     long appliedIndex();
 
@@ -196,6 +199,6 @@ public interface LedgerView {
     /** The receipts of runs that this ledger never committed, or never retired. While there are any, nothing may be admitted. */
     List<Receipt> unknownOf(List<Receipt> receipts);
 
-    /** Safe to act on even when this view is stale, since a run that it has not heard of is open. */
+    /** Safe to act on even when this view is stale, once it is secured, since a run that it has not heard of is open. */
     RunFate fateOf(String runId);
 }

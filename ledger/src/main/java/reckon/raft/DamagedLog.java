@@ -92,13 +92,18 @@ final class DamagedLog {
     void mendTerm() throws IOException {
         Path file = current.resolve("raft-meta");
         if (Files.isDirectory(current) && termIn(file) < end.getTerm()) {
-            Properties vote = new Properties();
-            vote.setProperty("term", Long.toString(end.getTerm()));
-            vote.setProperty("votedFor", "");
-            StringWriter text = new StringWriter();
-            vote.store(text, null);
-            MemberFolder.writeDurably(file, text.toString().getBytes(StandardCharsets.UTF_8));
+            writeTerm(current, end.getTerm());
         }
+    }
+
+    /** @param current the library's folder of that name, which no server may be using */
+    static void writeTerm(Path current, long term) throws IOException {
+        Properties vote = new Properties();
+        vote.setProperty("term", Long.toString(term));
+        vote.setProperty("votedFor", "");
+        StringWriter text = new StringWriter();
+        vote.store(text, null);
+        MemberFolder.writeDurably(current.resolve("raft-meta"), text.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     private static long termIn(Path file) {

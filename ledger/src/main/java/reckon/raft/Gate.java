@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -28,6 +29,7 @@ final class Gate implements ServerInterceptor {
     private final String self;
     private final Absentees absentees;
     private final Lock turn = new ReentrantLock(true);
+    private volatile IntSupplier era = () -> 0;
     private volatile boolean open;
 
     Gate(String self, Absentees absentees) {
@@ -39,7 +41,9 @@ final class Gate implements ServerInterceptor {
         return absentees;
     }
 
-    void open() {
+    /** @param era the member's, at each moment */
+    void open(IntSupplier era) {
+        this.era = era;
         open = true;
     }
 
@@ -59,6 +63,12 @@ final class Gate implements ServerInterceptor {
 
     void leads(FollowerInfo follower) {
         followers.put(follower.getId().toString(), follower);
+    }
+
+    /** The highest index that this member has acknowledged to a leader in this life, or -1. */
+    long acknowledgedBy(String memberId) {
+        FollowerInfo follower = followers.get(memberId);
+        return follower == null ? -1 : follower.getMatchIndex();
     }
 
     /** A leader never sends an entry again that a follower has acknowledged, so one with an old disk would starve. */
@@ -98,7 +108,10 @@ final class Gate implements ServerInterceptor {
 
         @Override
         public void onMessage(Q message) {
-            Optional<String> objection = objectionTo(headOf(message));
+            Optional<String> objection = objectionTo(headOf(message))
+                    .or(() -> termOf(message)
+                            .filter(term -> Era.of(term) != era.getAsInt())
+                            .map(_ -> "the sender is of another era"));
             if (!refused && objection.isPresent()) {
                 refused = true;
                 call.close(Status.FAILED_PRECONDITION.withDescription(objection.get()), new Metadata());
@@ -132,6 +145,17 @@ final class Gate implements ServerInterceptor {
         return absentees.contains(head.getRequestorId().toStringUtf8())
                 ? Optional.of("the sender missed a recovery")
                 : Optional.empty();
+    }
+
+    private static Optional<Long> termOf(Object message) {
+        return switch (message) {
+            case AppendEntriesRequestProto entries -> Optional.of(entries.getLeaderTerm());
+            case RequestVoteRequestProto vote -> Optional.of(vote.getCandidateTerm());
+            case InstallSnapshotRequestProto snapshot -> Optional.of(snapshot.getLeaderTerm());
+            case StartLeaderElectionRequestProto election ->
+                Optional.of(election.getLeaderLastEntry().getTerm());
+            default -> Optional.empty();
+        };
     }
 
     private static RaftRpcRequestProto headOf(Object message) {

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.ledger.LedgerView;
 import reckon.raft.PeerLinks.Answer;
 import reckon.raft.PeerLinks.Leave;
 import reckon.raft.PeerLinks.Question;
@@ -19,7 +21,8 @@ import reckon.raft.Standing.Phase;
 /**
  * Takes one life of a member from its start to voting. Its disk may be old, so it may have forgotten entries and terms
  * that others counted on. Once an entry has been committed without it, every majority has another member that knows
- * them all. Where no such entry can be committed, the {@link RestartRule} decides.
+ * them all. Where no such entry can be committed, the {@link RestartRule} decides, and failing that
+ * the {@link Rescue}.
  */
 final class Joining {
     /** Members that are started together come up some seconds apart. */
@@ -36,16 +39,21 @@ final class Joining {
     private final RaftNode node;
     private final PeerLinks links;
     private final Set<Member> known;
+    private final Rescue rescue;
     private final ElectionBrake brake;
     private final long startedNanos = System.nanoTime();
     private long nextRollCallNanos = System.nanoTime();
     private long filledByNanos = System.nanoTime();
     private long catchUpIndex = -1;
     private @Nullable Report better;
+    private @Nullable Integer nextEra;
+    private boolean standsBack;
+    private @Nullable CompletableFuture<List<Answer>> rollCall;
 
     /** @param known every member that this process has heard of. Others add to it, and so does this. */
-    Joining(RaftNode node, PeerLinks links, Set<Member> known) {
+    Joining(RaftNode node, PeerLinks links, Set<Member> known, Rescue rescue) {
         this.node = node;
+        this.rescue = rescue;
         this.links = links;
         this.known = known;
         brake = node.newElectionBrake();
@@ -56,17 +64,31 @@ final class Joining {
         return Optional.ofNullable(better);
     }
 
+    /** Present if this member must start again in that era. */
+    Optional<Integer> nextEra() {
+        return Optional.ofNullable(nextEra);
+    }
+
+    /** Whether this member must start again behind its gate, for whatever reason. */
+    boolean hasEnded() {
+        return better != null || nextEra != null || standsBack;
+    }
+
     /** Blocks for at most one round of questions. */
     Standing step(boolean forced) {
         if (node.gate().isOpen()) {
             brake.set(isFillingAsNewcomer());
-            callTheRoll();
+            callTheRoll(forced);
             return node.hasApplied(catchUpIndex) ? VOTING : CATCHING_UP;
         }
         if (!node.hasReplayed()) {
             return new Standing(Phase.WAITING, "Reading its log");
         }
         Report own = node.report();
+        if (rescue.takeLeave(own)) {
+            node.startVoting();
+            return CATCHING_UP;
+        }
         known.addAll(own.members());
         List<Answer> answers =
                 askAll(links, List.copyOf(known), new Question(Wish.JOIN, own)).join();
@@ -91,7 +113,20 @@ final class Joining {
             better = highest;
             return CATCHING_UP;
         }
-        return switch (RestartRule.decide(own.member(), reports, forced)) {
+        if (!forced) {
+            nextEra = rescue.eraToEnter(
+                            own,
+                            reports,
+                            node.machine().read(LedgerView::warehouse).orElse(null),
+                            nowMillis())
+                    .orElse(null);
+        }
+        return follow(
+                nextEra != null ? new Decision.Enter(nextEra) : RestartRule.decide(own.member(), reports, forced));
+    }
+
+    private Standing follow(Decision decision) {
+        return switch (decision) {
             case Decision.Join _ -> {
                 node.startVoting();
                 yield VOTING;
@@ -100,8 +135,12 @@ final class Joining {
                 better = kept;
                 yield CATCHING_UP;
             }
+            case Decision.Enter(int era) -> {
+                nextEra = era;
+                yield CATCHING_UP;
+            }
             case Decision.Wait _ -> new Standing(Phase.WAITING, "Waiting for the others to commit an entry");
-            case Decision.Blocked(String reason) -> blocked(reason);
+            case Decision.Blocked(String reason) -> blocked(reason + rescue.outlook());
         };
     }
 
@@ -112,27 +151,41 @@ final class Joining {
     }
 
     /** A member with an empty folder may not know of this one, and an absentee must learn that it is one. */
-    private void callTheRoll() {
+    private void callTheRoll(boolean forced) {
+        if (node.leaderId().isPresent()) {
+            rescue.endWaiting();
+        } else if (rollCall != null && rollCall.isDone()) {
+            Report own = node.report();
+            standsBack = rescue.mustStandBack(own, reportsOf(own, rollCall.join()), forced, nowMillis());
+            rollCall = null;
+        }
         if (System.nanoTime() - nextRollCallNanos >= 0) {
             nextRollCallNanos = System.nanoTime() + BETWEEN_ROLL_CALLS.toNanos();
             Report own = node.report();
-            var _ = askAll(links, own.members(), new Question(Wish.REPORT, own))
-                    .thenAccept(answers ->
-                            answers.forEach(answer -> node.gate().absentees().saw(answer.report())));
+            var answered = askAll(links, own.members(), new Question(Wish.REPORT, own));
+            if (rollCall == null || rollCall.isDone()) {
+                rollCall = answered;
+            }
+            var _ = answered.thenAccept(
+                    answers -> answers.forEach(answer -> node.gate().absentees().saw(answer.report())));
         }
     }
 
     private Standing joinUnder(Report leader, Report own) {
-        if (!own.ledgerId().isEmpty() && !own.ledgerId().equals(leader.ledgerId())) {
-            better = leader;
-        } else {
+        rescue.endWaiting();
+        Decision decision = RestartRule.under(leader, own);
+        if (decision instanceof Decision.Join) {
             catchUpIndex = leader.lastIndex();
             if (!leader.members().contains(own.member())) {
                 filledByNanos = System.nanoTime() + LONGEST_FILLING.toNanos();
             }
-            node.startVoting();
         }
+        var _ = follow(decision);
         return CATCHING_UP;
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private Standing blocked(String reason) {

@@ -15,7 +15,7 @@ import reckon.ledger.FormerLog;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Replica;
 
-/** Tells the listener what happened, on one thread. A leader is announced only once the ledger is upgraded and has its id. */
+/** Tells the listener what happened, on one thread. A leader is announced only once the ledger is upgraded, has its id and knows its era. */
 final class Leadership implements LedgerMachine.Observer, AutoCloseable {
     private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration UPGRADE_PAUSE = Duration.ofSeconds(1);
@@ -25,13 +25,17 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
     private final Submissions submissions;
     private final Supplier<@Nullable RaftNode> nodes;
     private final ExecutorService events = Submissions.thread("ledger-events");
+    private final WitnessStore store;
     private volatile long announcedTerm;
+    private volatile @Nullable Securing securing;
     private volatile boolean identifying;
     private volatile @Nullable String obstacle;
     private volatile String forcedFromId = "";
     private volatile long forcedAtIndex = NOT_FORCED;
 
-    Leadership(LedgerListener listener, Submissions submissions, Supplier<@Nullable RaftNode> nodes) {
+    Leadership(
+            LedgerListener listener, Submissions submissions, WitnessStore store, Supplier<@Nullable RaftNode> nodes) {
+        this.store = store;
         this.listener = listener;
         this.submissions = submissions;
         this.nodes = nodes;
@@ -39,6 +43,11 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
 
     boolean isAnnounced() {
         return announcedTerm != 0;
+    }
+
+    /** Present while a term is announced. */
+    Optional<Securing> securing() {
+        return Optional.ofNullable(securing);
     }
 
     /** The ledger then gets a new id, by which a member that missed the recovery learns that its log is void. */
@@ -75,6 +84,7 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
                 && !List.of("", forcedFromId).contains(node.machine().read(LedgerView::ledgerId))) {
             forcedAtIndex = NOT_FORCED;
         }
+        securing().ifPresent(Securing::look);
         if (node.leadingTerm() != announcedTerm) {
             roleChanged();
         }
@@ -85,6 +95,8 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
         long term = node == null ? 0 : node.leadingTerm();
         if (announcedTerm != 0 && announcedTerm != term) {
             announcedTerm = 0;
+            securing().ifPresent(Securing::look);
+            securing = null;
             listener.leadershipLost();
         }
         if (node == null || term == announcedTerm || identifying) {
@@ -94,18 +106,25 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
         if (former.isPresent()) {
             upgrade(node, former.get());
         } else if (isForced() || node.machine().read(LedgerView::ledgerId).isEmpty()) {
-            identifying = true;
-            String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
-            var _ = submissions
-                    .submit(node, new Command.Identify(id), IDENTIFY_TIMEOUT)
-                    .thenRun(() -> {
-                        identifying = false;
-                        roleChanged();
-                    });
+            submitFirst(
+                    node,
+                    new Command.Identify(HexFormat.of()
+                            .toHexDigits(ThreadLocalRandom.current().nextInt())));
+        } else if (node.machine().read(LedgerView::era) < Era.of(term)) {
+            submitFirst(node, new Command.BeginEra(Era.of(term)));
         } else {
+            securing = new Securing(node, term, submissions, store);
             announcedTerm = term;
             listener.leadershipGained(term);
         }
+    }
+
+    private void submitFirst(RaftNode node, Command command) {
+        identifying = true;
+        var _ = submissions.submit(node, command, IDENTIFY_TIMEOUT).thenRun(() -> {
+            identifying = false;
+            roleChanged();
+        });
     }
 
     private void upgrade(RaftNode node, FormerLog former) {

@@ -41,6 +41,7 @@ final class LedgerMachine extends BaseStateMachine {
     private final Observer observer;
     private final Object lock = new Object();
     private Replica replica = new Replica();
+    private long changedAt = -1;
     private volatile @Nullable RaftStorage locked;
     private volatile @Nullable Path segments;
     private volatile @Nullable Throwable failure;
@@ -52,6 +53,13 @@ final class LedgerMachine extends BaseStateMachine {
     <T> T read(Function<LedgerView, T> reader) {
         synchronized (lock) {
             return reader.apply(replica.view());
+        }
+    }
+
+    /** The index of the last entry that has changed the ledger, or a later one. */
+    long changedAt() {
+        synchronized (lock) {
+            return changedAt;
         }
     }
 
@@ -109,6 +117,7 @@ final class LedgerMachine extends BaseStateMachine {
             Replica loaded = new Replica(Files.readAllBytes(snapshot.getFile().getPath()));
             synchronized (lock) {
                 replica = loaded;
+                changedAt = snapshot.getIndex();
             }
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
@@ -124,6 +133,9 @@ final class LedgerMachine extends BaseStateMachine {
                         entry.getIndex(),
                         entry.getTerm(),
                         entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+                if (applied.filter(Replica.Applied::changes).isPresent()) {
+                    changedAt = entry.getIndex();
+                }
             } catch (RuntimeException e) {
                 // Skipping an entry would let this member's ledger differ from the others'.
                 failure = e;

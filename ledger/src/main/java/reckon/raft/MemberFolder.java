@@ -144,6 +144,11 @@ final class MemberFolder {
         return aside;
     }
 
+    /** Its server must have run here, and be closed. */
+    void enter(UUID group, int era) throws IOException {
+        DamagedLog.writeTerm(log().resolve(group.toString()).resolve("current"), Era.firstTermOf(era));
+    }
+
     /** Whether damage has taken entries from its log since it last voted. A restart does not change that. */
     boolean hasLostEntries() {
         return Files.exists(lossMark());

@@ -2,6 +2,7 @@ package reckon.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,8 +35,12 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.ledger.LedgerView;
+import reckon.plan.WarehouseMark;
+import reckon.raft.Era.Pact;
 
 /** One life of the library's server, from a start behind a closed {@link Gate} to its close. */
 final class RaftNode implements AutoCloseable {
@@ -58,12 +63,16 @@ final class RaftNode implements AutoCloseable {
     private final ElectionTimeout electionTimeout = new ElectionTimeout(RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS);
     private final Succession succession;
     private final ClientId client = ClientId.randomId();
+    private final long life = new SecureRandom().nextLong();
+    private final @Nullable Pact pact;
     private long lastFlushed;
     private long flushedNanos = System.nanoTime();
 
+    /** @param pact the last that this process has entered */
     RaftNode(
             LedgerConfig config,
             Absentees absentees,
+            @Nullable Pact pact,
             MutualTls tls,
             LedgerMachine.Observer observer,
             ServerServiceDefinition service)
@@ -72,6 +81,7 @@ final class RaftNode implements AutoCloseable {
         ExitUtils.disableSystemExit();
         folder = new MemberFolder(config);
         self = config.self();
+        this.pact = pact;
         gate = new Gate(self.id(), absentees);
         succession = new Succession(self.id(), RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS, this::transferTo);
         folder.open();
@@ -132,7 +142,33 @@ final class RaftNode implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        gate.open();
+        gate.open(this::era);
+    }
+
+    int era() {
+        return Era.of(division.getInfo().getCurrentTerm());
+    }
+
+    /** They hold only if this member leads in that term, both before and after the call. */
+    Safekeeping.Facts facts() {
+        long term = leadingTerm();
+        // In this order, so that what is committed includes the entries of which the others tell.
+        boolean isReplacing = !division.getRaftConf().getPreviousPeers().isEmpty();
+        List<Member> members = members();
+        long changed = machine.changedAt();
+        String ledgerId = machine.read(LedgerView::ledgerId);
+        WarehouseMark warehouse =
+                members.size() < 3 ? null : machine.read(LedgerView::warehouse).orElse(null);
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        long everywhere = isReplacing
+                ? -1
+                : members.stream()
+                        .mapToLong(member -> member.id().equals(self.id())
+                                ? division.getRaftLog().getFlushIndex()
+                                : gate.acknowledgedBy(member.id()))
+                        .min()
+                        .orElse(-1);
+        return new Safekeeping.Facts(term, committed, changed, everywhere, isReplacing, ledgerId, warehouse);
     }
 
     Report report() {
@@ -150,7 +186,8 @@ final class RaftNode implements AutoCloseable {
                 machine.read(view -> view.ledgerIds()),
                 members(),
                 membersOf(division.getRaftConf().getPreviousPeers()),
-                gate.absentees().ids());
+                gate.absentees().ids(),
+                new Era(era(), life, pact));
     }
 
     List<Member> members() {

@@ -43,6 +43,7 @@ public final class ReplicatedLedger implements AutoCloseable {
     private final Set<Member> invited = ConcurrentHashMap.newKeySet();
     private final Set<Member> known = ConcurrentHashMap.newKeySet();
     private final Absentees absentees;
+    private final Rescue rescue;
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread keeper =
             Thread.ofPlatform().name("ledger-keeper").daemon().unstarted(this::keep);
@@ -53,14 +54,16 @@ public final class ReplicatedLedger implements AutoCloseable {
     private volatile Standing standing = new Standing(Phase.WAITING, "Starting");
     private CompletableFuture<Void> lastSwap = CompletableFuture.completedFuture(null);
 
-    private ReplicatedLedger(LedgerConfig config, LedgerListener listener) throws IOException {
+    private ReplicatedLedger(LedgerConfig config, LedgerListener listener, WitnessStore store, Duration grace)
+            throws IOException {
         this.config = config;
         this.firstMembers = config.members();
         this.absentees = new Absentees(config.id());
         known.addAll(config.members());
         this.tls = new MutualTls(config.tls());
         this.links = new PeerLinks(tls.forClient());
-        this.leadership = new Leadership(listener, submissions, () -> node);
+        this.leadership = new Leadership(listener, submissions, store, () -> node);
+        this.rescue = new Rescue(store, Securing::callAside, grace);
     }
 
     /** Marks a folder as one of a new cluster's. A member that has lost its folder needs only {@link #start}. */
@@ -82,9 +85,13 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     /** Returns once it listens. {@link #standing} tells when it takes part. */
-    public static ReplicatedLedger start(LedgerConfig config, LedgerListener listener) {
+    public static ReplicatedLedger start(LedgerConfig config, WitnessStore store, LedgerListener listener) {
+        return start(config, store, Rescue.GRACE, listener);
+    }
+
+    static ReplicatedLedger start(LedgerConfig config, WitnessStore store, Duration grace, LedgerListener listener) {
         try {
-            ReplicatedLedger ledger = new ReplicatedLedger(config, listener);
+            ReplicatedLedger ledger = new ReplicatedLedger(config, listener, store, grace);
             ledger.node = ledger.newNode();
             ledger.keeper.start();
             return ledger;
@@ -97,7 +104,18 @@ public final class ReplicatedLedger implements AutoCloseable {
     public CompletableFuture<Outcome> submit(Command command, Duration timeout) {
         return leadership.isAnnounced()
                 ? submissions.submit(node(), command, timeout)
-                : Submissions.notSubmitted("This coordinator is not the leader");
+                : Submissions.notSubmitted(Submissions.NOT_LEADER);
+    }
+
+    /**
+     * Is applied once all that this leader has applied so far is {@linkplain Safekeeping safe}. Until then it can be lost
+     * without an operator's word, so no client may be told of it, and the warehouse must not act on it. The future never fails.
+     */
+    public CompletableFuture<Outcome> secure(Duration timeout) {
+        return leadership
+                .securing()
+                .map(term -> term.secure(timeout))
+                .orElseGet(() -> Submissions.notSubmitted(Submissions.NOT_LEADER));
     }
 
     /**
@@ -178,7 +196,12 @@ public final class ReplicatedLedger implements AutoCloseable {
     private CompletableFuture<Void> swap(String oldId, Member fresh) {
         List<Member> next = membersAfter(oldId, fresh);
         invited.add(fresh);
-        return explained("replace coordinator '" + oldId + "'", node().setMembers(next))
+        return explained(
+                        "replace coordinator '" + oldId + "'",
+                        leadership
+                                .securing()
+                                .map(term -> term.replace(() -> node().setMembers(next)))
+                                .orElseGet(() -> refused(Submissions.NOT_LEADER)))
                 .whenComplete((_, _) -> invited.remove(fresh));
     }
 
@@ -216,7 +239,7 @@ public final class ReplicatedLedger implements AutoCloseable {
                     if (!members.contains(own.member())) {
                         return refused(RestartRule.notAMember(own.member()));
                     }
-                    if (running.stream().filter(Report::joined).count() >= majority) {
+                    if (Rescue.isLed(RestartRule.highestOf(reports), running)) {
                         return CompletableFuture.completedFuture(null);
                     }
                     if (running.size() < majority) {
@@ -284,10 +307,10 @@ public final class ReplicatedLedger implements AutoCloseable {
     /** Returns false once the ledger is closed. */
     private boolean live(RaftNode current) throws InterruptedException {
         bornNanos = System.nanoTime();
-        Joining joining = new Joining(current, links, known);
+        Joining joining = new Joining(current, links, known, rescue);
         boolean isClaimed = false;
         try {
-            while (current.isAlive() && joining.supersededBy().isEmpty() && !mustStartAgain(current)) {
+            while (current.isAlive() && !joining.hasEnded() && !mustStartAgain(current)) {
                 Standing next =
                         leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced())));
                 stand(current.giveWayIfDiskHangs() && current.gate().isOpen() ? DISK_HANGS : next);
@@ -308,12 +331,16 @@ public final class ReplicatedLedger implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             LOG.warn("The ledger's server failed", e);
         }
-        boolean hasFailed = joining.supersededBy().isEmpty() && !current.equals(dismissed);
+        boolean hasFailed = !joining.hasEnded() && !current.equals(dismissed);
         String cause = current.machine().failure().map(Throwable::toString).orElse("see the log");
         stand(
                 hasFailed
                         ? new Standing(Phase.STOPPED, "The ledger's server stopped: " + cause)
-                        : new Standing(Phase.WAITING, "Starting again, since the others went on without it"));
+                        : new Standing(
+                                Phase.WAITING,
+                                joining.supersededBy().isPresent() || !joining.hasEnded()
+                                        ? "Starting again, since the others went on without it"
+                                        : "Starting again, to go on with the others"));
         leadership.roleChanged();
         boolean hasLog = joining.supersededBy().isPresent() && current.report().lastIndex() >= 0;
         end(current);
@@ -325,6 +352,7 @@ public final class ReplicatedLedger implements AutoCloseable {
         if (hasLog) {
             setLogAside();
         }
+        joining.nextEra().ifPresent(this::enter);
         return !isClosedWithin(hasFailed ? RESTART_DELAY : Duration.ZERO);
     }
 
@@ -365,6 +393,18 @@ public final class ReplicatedLedger implements AutoCloseable {
         }
     }
 
+    private void enter(int era) {
+        try {
+            new MemberFolder(config).enter(RaftNode.GROUP.getUuid(), era);
+            LOG.warn(
+                    "Coordinator {} enters era {} of the ledger, which a majority has begun without the others",
+                    config.id(),
+                    era);
+        } catch (IOException e) {
+            LOG.error("Cannot enter the ledger's next era", e);
+        }
+    }
+
     private void restart() throws InterruptedException {
         do {
             try {
@@ -380,6 +420,7 @@ public final class ReplicatedLedger implements AutoCloseable {
         return new RaftNode(
                 new LedgerConfig(config.id(), config.directory(), firstMembers, config.tls()),
                 absentees,
+                rescue.entered(),
                 tls,
                 leadership,
                 links.service(this::answer));

@@ -13,6 +13,7 @@ import java.util.Objects;
  * @param members as its log has them
  * @param formerMembers those before, while a replacement has both in force
  * @param absentees the ids of its {@link Absentees}
+ * @param era that of its term, which may be later than its log's
  */
 record Report(
         Member member,
@@ -23,7 +24,8 @@ record Report(
         List<String> ledgerIds,
         List<Member> members,
         List<Member> formerMembers,
-        List<String> absentees) {
+        List<String> absentees,
+        Era era) {
     /** Raft's order: a higher log holds every committed entry of a lower one. */
     static final Comparator<Report> BY_LOG =
             Comparator.comparingLong(Report::lastTerm).thenComparingLong(Report::lastIndex);
@@ -31,6 +33,7 @@ record Report(
     /** A member of an earlier release sends no such list, and is refused by name. */
     Report {
         ledgerIds = Objects.requireNonNullElse(ledgerIds, List.of());
+        era = Objects.requireNonNullElse(era, Era.FIRST);
     }
 
     /** Empty if its log has none yet. */
@@ -44,6 +47,6 @@ record Report(
     }
 
     Report withoutLog() {
-        return new Report(member, joined, true, -1, -1, List.of(), members, List.of(), absentees);
+        return new Report(member, joined, true, -1, -1, List.of(), members, List.of(), absentees, era);
     }
 }

@@ -17,6 +17,9 @@ import java.util.List;
  */
 final class RestartRule {
     static final String RECOVERY = "reckon coordinator recover";
+    private static final String MIXED_ERAS =
+            "Some coordinators have gone on without the others, and their logs cannot be compared. Run '%s' to go on from the highest and from the warehouse."
+                    .formatted(RECOVERY);
 
     sealed interface Decision {
         record Join() implements Decision {}
@@ -26,6 +29,9 @@ final class RestartRule {
 
         /** This member's ledger is given up for that of another. */
         record GiveWay(Report better) implements Decision {}
+
+        /** It is to start again in this era, with the log that it has. */
+        record Enter(int era) implements Decision {}
 
         record Blocked(String reason) implements Decision {}
     }
@@ -62,7 +68,21 @@ final class RestartRule {
         if (!forced && reports.stream().filter(Report::lost).count() > members.size() - majority) {
             return new Decision.Blocked(tooManyLost(reports));
         }
-        Report highest = Collections.max(reports, Report.BY_LOG);
+        Report highest = Collections.max(
+                reports, Report.BY_LOG.thenComparing(one -> one.era().number()));
+        List<Report> strays = reports.stream()
+                .filter(one -> one.era().number() != highest.era().number())
+                .toList();
+        if (!forced && strays.stream().anyMatch(one -> one.lastIndex() >= 0)) {
+            return new Decision.Blocked(MIXED_ERAS);
+        }
+        if (!strays.isEmpty()) {
+            return strays.stream()
+                    .filter(one -> one.member().equals(self))
+                    .findFirst()
+                    .map(own -> toEraOf(highest, own))
+                    .orElseGet(Decision.Wait::new);
+        }
         List<Report> waiting = reports.stream()
                 .filter(one -> !one.joined())
                 .sorted(Report.BY_LOG
@@ -77,6 +97,21 @@ final class RestartRule {
             }
         }
         return joined.contains(self) ? new Decision.Join() : new Decision.Wait();
+    }
+
+    /** What becomes of a member that a leader has let in. */
+    static Decision under(Report leader, Report own) {
+        if (!own.ledgerId().isEmpty() && !own.ledgerId().equals(leader.ledgerId())) {
+            return new Decision.GiveWay(leader);
+        }
+        return own.era().number() == leader.era().number() ? new Decision.Join() : toEraOf(leader, own);
+    }
+
+    /** A log of another era may have applied entries that this one has dropped. */
+    private static Decision toEraOf(Report other, Report own) {
+        return own.lastIndex() >= 0
+                ? new Decision.GiveWay(other)
+                : new Decision.Enter(other.era().number());
     }
 
     /** One that has stalled since a recovery was forced may have the highest log, and nothing has cut it off. */
@@ -131,7 +166,10 @@ final class RestartRule {
 
     static Report highestOf(List<Report> reports) {
         return Collections.max(
-                withoutSuperseded(reports), Report.BY_LOG.thenComparing(Report::lost, Comparator.reverseOrder()));
+                withoutSuperseded(reports),
+                Report.BY_LOG
+                        .thenComparing(one -> one.era().number())
+                        .thenComparing(Report::lost, Comparator.reverseOrder()));
     }
 
     static boolean isSuperseded(Report own, List<Report> reports) {

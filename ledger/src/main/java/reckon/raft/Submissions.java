@@ -30,7 +30,7 @@ final class Submissions implements AutoCloseable {
     /** For its turn, so that even the shortest timeout lets a command be judged by an idle leader. */
     private static final long LEAST_WAIT_MILLIS = 1_000;
 
-    private static final String NOT_LEADER = "This coordinator is not the leader";
+    static final String NOT_LEADER = "This coordinator is not the leader";
 
     private static final class Pending {
         final long number = ThreadLocalRandom.current().nextLong();

@@ -42,6 +42,7 @@ class ClosingTest {
             RaftNode node = new RaftNode(
                     config,
                     new Absentees("c0"),
+                    null,
                     tls,
                     failing,
                     new PeerLinks(tls.forClient()).service(_ -> new CompletableFuture<>()));

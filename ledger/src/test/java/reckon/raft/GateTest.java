@@ -26,7 +26,7 @@ class GateTest {
 
     @Test
     void lateAppendEndsBeforeTheNextLeadersMessageIsLookedAt() throws Exception {
-        gate.open();
+        gate.open(() -> 0);
         CompletableFuture<Void> checked = new CompletableFuture<>();
         CompletableFuture<Void> electionEnded = new CompletableFuture<>();
         Thread late = Thread.ofPlatform()
@@ -52,7 +52,7 @@ class GateTest {
 
     @Test
     void absenteeIsNotHeard() {
-        gate.open();
+        gate.open(() -> 0);
         gate.absentees().add(List.of("frozen"));
         deliver("frozen", () -> {});
         deliver("present", () -> {});
@@ -61,7 +61,7 @@ class GateTest {
 
     @Test
     void messageForAnotherMemberIsNotAnswered() {
-        gate.open();
+        gate.open(() -> 0);
         deliver("leader", "other", () -> {});
         assertThat(events).containsExactly("FAILED_PRECONDITION");
     }

@@ -42,8 +42,8 @@ final class MemberProcess {
                 return (_, _, _) -> Witness.Trace.UNKNOWN;
             }
         };
-        try (ReplicatedLedger ledger =
-                ReplicatedLedger.start(new LedgerConfig(arguments[0], Path.of(arguments[1]), members, tls), printer)) {
+        try (ReplicatedLedger ledger = ReplicatedLedger.start(
+                new LedgerConfig(arguments[0], Path.of(arguments[1]), members, tls), WitnessStore.NONE, printer)) {
             IO.println("started");
             Thread.ofPlatform().daemon().start(() -> printChanges(ledger));
             for (String name = IO.readln(); name != null; name = IO.readln()) {

@@ -61,8 +61,8 @@ class RestartRuleTest {
         List<Member> all = members(4);
         List<Member> former = all.subList(0, 3);
         List<Member> next = all.subList(1, 4);
-        Report newcomer = new Report(all.get(3), false, false, 1, 9, List.of("id"), next, former, List.of());
-        Report leader = new Report(all.get(2), true, false, 1, 9, List.of("id"), next, former, List.of());
+        Report newcomer = new Report(all.get(3), false, false, 1, 9, List.of("id"), next, former, List.of(), Era.FIRST);
+        Report leader = new Report(all.get(2), true, false, 1, 9, List.of("id"), next, former, List.of(), Era.FIRST);
         Report lagging = report(all.get(1), false, 8, "id", former);
         assertThat(RestartRule.decide(lagging.member(), List.of(lagging, leader, newcomer), false))
                 .isInstanceOf(Decision.Join.class);
@@ -98,7 +98,8 @@ class RestartRuleTest {
                 .isInstanceOfSatisfying(
                         Decision.Blocked.class, it -> assertThat(it.reason()).contains("without c0"));
 
-        Report told = new Report(own.member(), false, true, -1, -1, List.of(), members, List.of(), List.of("c0"));
+        Report told =
+                new Report(own.member(), false, true, -1, -1, List.of(), members, List.of(), List.of("c0"), Era.FIRST);
         assertThat(RestartRule.decide(own.member(), List.of(told, other), true)).isInstanceOf(Decision.Join.class);
     }
 
@@ -133,7 +134,8 @@ class RestartRuleTest {
                 last < 0 ? List.of() : List.of(ledgerId),
                 members,
                 List.of(),
-                List.of());
+                List.of(),
+                Era.FIRST);
     }
 
     private static List<Member> members(int size) {

@@ -237,8 +237,8 @@ class RestartTest {
         Thread.sleep(1500);
         assertThat(newcomer.isAlive()).isTrue();
 
-        former.forEach(member ->
-                unheard.saw(new Report(member, false, true, -1, -1, List.of(), List.of(), List.of(), List.of())));
+        former.forEach(member -> unheard.saw(
+                new Report(member, false, true, -1, -1, List.of(), List.of(), List.of(), List.of(), Era.FIRST)));
         // As a client does, since a busy machine can change the leader.
         cluster.await(
                 "the replacement",

@@ -119,6 +119,7 @@ class StoredLedgerTest {
         return new RaftNode(
                 config,
                 new Absentees(config.id()),
+                null,
                 tls,
                 nobody,
                 new PeerLinks(tls.forClient()).service(_ -> new CompletableFuture<>()));

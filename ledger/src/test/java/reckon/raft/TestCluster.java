@@ -55,6 +55,9 @@ final class TestCluster implements AutoCloseable {
     /** The term of each member that believes it leads. */
     final Map<String, Long> terms = new ConcurrentHashMap<>();
 
+    final MemoryWitness witness = new MemoryWitness();
+    Duration grace = Rescue.GRACE;
+
     private final Path root;
     private final Identity tls;
 
@@ -129,7 +132,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void start(LedgerConfig config) {
-        running.put(config.id(), ReplicatedLedger.start(config, new LedgerListener() {
+        running.put(config.id(), ReplicatedLedger.start(config, witness, grace, new LedgerListener() {
             @Override
             public void leadershipGained(long term) {
                 terms.put(config.id(), term);

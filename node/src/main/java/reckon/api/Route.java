@@ -89,6 +89,11 @@ public record Route(
                 || path.pattern().equals("/v1/explain");
     }
 
+    /** Whether its answer may confirm a change to the ledger. A repair of the coordinators has guards of its own. */
+    public boolean changesTheLedger() {
+        return method.equals("POST") && !readsRuns() && !path.pattern().startsWith("/v1/coordinators/");
+    }
+
     public Route with(Function<Request, Optional<?>> other) {
         return new Route(method, path, joins, role, reach, patience, other, announce);
     }

@@ -22,6 +22,7 @@ import reckon.coordinator.compare.DifferencesApi;
 import reckon.coordinator.custody.Founding;
 import reckon.coordinator.custody.SecondOpinion;
 import reckon.coordinator.custody.WarehouseWitness;
+import reckon.coordinator.custody.WitnessRecords;
 import reckon.coordinator.index.IndexApi;
 import reckon.coordinator.member.Changes;
 import reckon.coordinator.member.Majority;
@@ -92,7 +93,10 @@ public final class CoordinatorNode implements AutoCloseable {
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
         majority = new Majority(
-                config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()), founding.isFirstUse(), changes);
+                config.id(),
+                ReplicatedLedger.start(config.ledger(), new WitnessRecords(opened), new FromLedger()),
+                founding.isFirstUse(),
+                changes);
         ClusterPlanning planning =
                 new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records(), majority);
         Peers peers = new Peers(majority, transport);
@@ -139,7 +143,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 .forEach(route -> routes.add(answers.once(route)));
         TokenApi tokens = new TokenApi(majority, config.credentials().token(), leader);
         routes.addAll(tokens.routes());
-        routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);
+        routes.replaceAll(route ->
+                route.readsRuns() ? confirmed(route, leader) : route.changesTheLedger() ? secured(route) : route);
         api = new ApiServer(config.address(), config.credentials(), routes, tokens);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
     }
@@ -153,6 +158,15 @@ public final class CoordinatorNode implements AutoCloseable {
             if (ofThisTerm.isClosed()) {
                 throw majority.notLeader();
             }
+            return answer;
+        });
+    }
+
+    /** A repeat may find its work done, and not yet safe. So every answer waits, whatever its request has changed. */
+    private Route secured(Route route) {
+        return route.with(request -> {
+            Optional<?> answer = route.handler().apply(request);
+            majority.secure();
             return answer;
         });
     }

@@ -13,6 +13,7 @@ import reckon.plan.StoredFormat;
 import reckon.raft.LedgerListener;
 import reckon.raft.Outcome;
 import reckon.raft.ReplicatedLedger;
+import reckon.raft.WitnessStore;
 
 /** Leaves the ledger of a stopped coordinator as a release with another form of plans would have. */
 public final class EarlierRelease implements LedgerListener {
@@ -23,7 +24,7 @@ public final class EarlierRelease implements LedgerListener {
     /** @param key of a committed run */
     public static void plan(CoordinatorConfig config, String key) {
         EarlierRelease listener = new EarlierRelease();
-        try (ReplicatedLedger ledger = ReplicatedLedger.start(config.ledger(), listener)) {
+        try (ReplicatedLedger ledger = ReplicatedLedger.start(config.ledger(), WitnessStore.NONE, listener)) {
             Keeper.await(
                     () -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
                             && listener.term > 0);

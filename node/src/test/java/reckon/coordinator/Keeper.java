@@ -40,6 +40,7 @@ import reckon.raft.LedgerConfig;
 import reckon.raft.LedgerListener;
 import reckon.raft.Member;
 import reckon.raft.ReplicatedLedger;
+import reckon.raft.WitnessStore;
 import reckon.warehouse.Warehouse;
 
 /** One term of a ledger of one member, with its custody of a warehouse. Nothing happens unless a test asks for it. */
@@ -73,7 +74,7 @@ public final class Keeper implements AutoCloseable {
             ReplicatedLedger.init(config);
         }
         CompletableFuture<Long> led = new CompletableFuture<>();
-        ReplicatedLedger ledger = ReplicatedLedger.start(config, new LedgerListener() {
+        ReplicatedLedger ledger = ReplicatedLedger.start(config, WitnessStore.NONE, new LedgerListener() {
             @Override
             public void leadershipGained(long gained) {
                 led.complete(gained);

@@ -2,15 +2,19 @@ package reckon.simulator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
+import reckon.plan.Lists;
 import reckon.raft.Outcome;
 
 /**
@@ -34,6 +38,16 @@ final class Consensus {
     BooleanSupplier turnsAway = () -> false;
     int lostLedgers;
 
+    /** How long a leader takes to make its entries safe. That is no time while all members keep up. */
+    DoubleSupplier securingSeconds = () -> 0;
+
+    private record Entry(long index, long term, Command command) {}
+
+    private final List<Entry> log = new ArrayList<>();
+    private final Set<Long> unsafeTerms = new HashSet<>();
+    private long safeIndex;
+    private int era;
+
     private final Simulation simulation;
     private final Map<Long, LedgerView> lastViews = new HashMap<>();
     private LedgerState ledger = new LedgerState();
@@ -44,7 +58,16 @@ final class Consensus {
 
     Consensus(Simulation simulation) {
         this.simulation = simulation;
-        ledger.apply(++index, term, new Command.Identify("simulated"));
+        begin("simulated");
+    }
+
+    private void begin(String ledgerId) {
+        ledger = new LedgerState();
+        log.clear();
+        log.add(new Entry(++index, term, new Command.Identify(ledgerId)));
+        ledger.apply(index, term, log.getLast().command());
+        safeIndex = index;
+        era = 0;
     }
 
     void start() {
@@ -130,11 +153,47 @@ final class Consensus {
     void loseLedger() {
         endTerm();
         leader = null;
+        begin("rebuilt" + ++lostLedgers);
+    }
+
+    /** Answers once no {@link #rescue} can drop what that term's leader has applied so far. */
+    void secure(SimulatedCoordinator from, long itsTerm, Consumer<Outcome> then) {
+        long wanted = log.getLast().index();
+        boolean isSafe = itsTerm == term ? wanted <= safeIndex : !unsafeTerms.contains(itsTerm);
+        double seconds = isSafe ? 0 : securingSeconds.getAsDouble();
+        simulation.events.after(seconds, () -> {
+            boolean counts = itsTerm == term && (seconds == 0 || hasMajority(from));
+            if (counts) {
+                safeIndex = Math.max(safeIndex, wanted);
+            }
+            from.handle(() -> then.accept(isSafe || counts ? new Outcome.Applied(new Reply.Done()) : UNKNOWN));
+        });
+    }
+
+    /**
+     * A majority goes on by itself, and those that led go on with what they remember. Returns the commands that are lost.
+     *
+     * @param keptShare of the entries that are not safe
+     */
+    List<Command> rescue(double keptShare) {
+        endTerm();
+        leader = null;
+        int safe =
+                (int) log.stream().filter(entry -> entry.index() <= safeIndex).count();
+        List<Entry> tail = log.subList(safe + (int) (keptShare * (log.size() - safe)), log.size());
+        List<Command> lost = Lists.map(tail, Entry::command);
+        tail.clear();
         ledger = new LedgerState();
-        ledger.apply(++index, term, new Command.Identify("rebuilt" + ++lostLedgers));
+        log.forEach(entry -> ledger.apply(entry.index(), entry.term(), entry.command()));
+        simulation.promises.goBackTo(ledger.view());
+        var _ = apply(new Command.BeginEra(++era));
+        return lost;
     }
 
     private void endTerm() {
+        if (log.getLast().index() > safeIndex) {
+            unsafeTerms.add(term);
+        }
         lastViews.put(term++, ledger.snapshot());
     }
 
@@ -146,6 +205,9 @@ final class Consensus {
     private Reply apply(Command command) {
         simulation.promises.beforeApply(command, ledger.view());
         Reply reply = ledger.apply(++index, term, command);
+        if (!(command instanceof Command.NoOp)) {
+            log.add(new Entry(index, term, command));
+        }
         simulation.promises.checkLedger(ledger.view());
         return reply;
     }

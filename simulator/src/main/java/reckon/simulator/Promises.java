@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import reckon.commit.RecordedNumbers;
 import reckon.ledger.Command;
 import reckon.ledger.Item;
@@ -85,6 +86,16 @@ final class Promises {
                     run.state() != Run.State.PUBLISHED || isVisible || !run.id().startsWith(ledger.ledgerId() + "-"),
                     "A run is called published, and is not visible");
         }
+    }
+
+    /** The ledger has lost its last entries. Nothing outside it may have rested on them. */
+    void goBackTo(LedgerView ledger) {
+        Predicate<String> isTakenBack = id -> id.startsWith(ledger.ledgerId() + "-")
+                && ledger.runEver(id).map(run -> run.state().isUndecided()).orElse(true);
+        require(entered.stream().noneMatch(isTakenBack), "The logbook has a commit that the ledger has lost");
+        require(simulation.store.failures.stream().noneMatch(isTakenBack), "A failure that was recorded is lost");
+        committed.removeIf(isTakenBack);
+        failed.removeIf(isTakenBack);
     }
 
     private void checkShown(Map<String, Long> series) {

@@ -64,6 +64,12 @@ final class SimulatedCommitHost implements Effects {
     }
 
     @Override
+    public void secure(Later<Outcome> answer) {
+        simulation.consensus.secure(
+                node, term, outcome -> call((machine, now) -> machine.answered(answer, outcome, now)));
+    }
+
+    @Override
     public <T> void ask(Request<T> request, Later<T> answer) {
         Passage passage = simulation.passage.apply(node, request);
         ReckonException reported = passage.failure();

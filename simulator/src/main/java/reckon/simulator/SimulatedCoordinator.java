@@ -1,16 +1,21 @@
 package reckon.simulator;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.commit.Committer;
 import reckon.commit.Now;
 import reckon.commit.Status;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.plan.RunFate;
 import reckon.plan.StagePlan;
 import reckon.protocol.Message;
+import reckon.raft.Outcome;
 import reckon.schedule.Scheduler;
 
 /** Has a {@link SimulatedLeadership} while it believes that it leads. */
@@ -37,7 +42,18 @@ final class SimulatedCoordinator extends Node {
         });
         every(COLLECT_MILLIS, 0, () -> {
             if (leadership != null && status().isInStep()) {
-                simulation.store.collect(simulation.consensus.viewOf(leadership.term)::fateOf);
+                collect(leadership.term);
+            }
+        });
+    }
+
+    private void collect(long term) {
+        LedgerView view = simulation.consensus.viewOf(term);
+        Map<String, RunFate> fates =
+                simulation.store.staging.keySet().stream().collect(Collectors.toMap(id -> id, view::fateOf));
+        simulation.consensus.secure(this, term, outcome -> {
+            if (outcome instanceof Outcome.Applied) {
+                simulation.store.collect(id -> fates.getOrDefault(id, RunFate.OPEN));
             }
         });
     }

@@ -40,7 +40,7 @@ final class Cluster implements AutoCloseable {
     final Optional<OwnDisks> disks;
     private final Path folder;
     private final boolean takesTraps;
-    private final Credentials credentials;
+    final Credentials credentials;
     private final Map<Node, Endpoint> endpoints = new ConcurrentHashMap<>();
     private final Thread atExit = new Thread(() -> nodes().forEach(Node::destroy));
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -15,8 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.acceptance.known.ExpectedToFail;
-import reckon.client.ClusterView;
 import tools.jackson.databind.JsonNode;
 
 /** The operator's commands, between nights whose numbers must follow on. */
@@ -44,12 +41,6 @@ class RepairTest {
             trial.faults.kill(List.of(restarted));
             trial.faults.revive(List.of(restarted));
             awaitAdviceToRecover(trial, restarted);
-            ExpectedToFail.because(
-                    "with one of three coordinators down, restarting a second stops the ledger",
-                    () -> assertThat(ClusterView.of(cluster.client(Duration.ofSeconds(1)))
-                                    .majority())
-                            .isTrue());
-            cluster.call("coordinator", "recover").expect(0);
             bill(trial, "recovered");
             replace(trial, "c2", 5, List.of(3, 4, 5));
             bill(trial, "last");

@@ -179,6 +179,13 @@ public final class CommitHost implements AutoCloseable {
         }
 
         @Override
+        public void secure(Later<Outcome> answer) {
+            var _ = majority.ledger()
+                    .secure(Majority.TIMEOUT)
+                    .thenAccept(outcome -> post((machine, now) -> machine.answered(answer, outcome, now)));
+        }
+
+        @Override
         public <T> void ask(Request<T> request, Later<T> answer) {
             CALLS.execute(() -> {
                 try {

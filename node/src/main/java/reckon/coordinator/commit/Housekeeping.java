@@ -119,6 +119,9 @@ public final class Housekeeping implements AutoCloseable {
 
     private RunFate fateOf(String runId) {
         RunFate fate = majority.read(view -> view.fateOf(runId));
+        if (fate == RunFate.FAILED) {
+            majority.secure();
+        }
         return fate == RunFate.OPEN && fenced.haveLeft(runId) ? RunFate.ABANDONED : fate;
     }
 

@@ -52,6 +52,7 @@ public record Retiring(Majority majority, Warehouse warehouse, Publisher publish
             throw new ReckonException(
                     ReckonException.Kind.DATA, publisher.problem().orElse("the warehouse is not in step"));
         }
+        majority.secure();
         delete(run, Retention.RETIRED);
         majority.require(new Command.MarkRetired(run.id()));
     }

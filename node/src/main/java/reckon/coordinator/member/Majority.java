@@ -128,6 +128,11 @@ public final class Majority {
         return replyOf(submit(command).join());
     }
 
+    /** Blocks until nothing that this leader has applied so far can be lost without an operator. */
+    public void secure() {
+        var _ = replyOf(ledger.secure(TIMEOUT).join());
+    }
+
     private Reply replyOf(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Applied applied -> applied.reply();

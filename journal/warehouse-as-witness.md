@@ -1,0 +1,82 @@
+# A majority goes on by itself, with the warehouse as its witness
+
+With one of three coordinators gone and a second restarted, the cluster stopped until someone ran `recover`. That failed the open run and revoked every
+token. An independent tester (a model) lost a run at 80% that way. [The restart gate](restart-gate.md) has the reason: the restarted disk may be old, the one that
+stayed up may lag, and then only the missing one has an entry that a client was told of.
+
+## What the witness holds
+
+| Option | Verdict |
+|---|---|
+| Copy each admission, failure, cancellation, token and project into the logbook | Not built. Every kind of record needs its own copy and its own way back into the ledger, plans are megabytes, and each later kind can be forgotten. |
+| An entry of the logbook with the log's position, before each confirmation | Not built. It was the plan. But entries are written one after another, at four requests each, so admissions would queue with publications. The logbook is kept for good and read whole at a recovery, and `token create` would need the store. |
+| A name beside the logbook with that position, and only while a member lags | Chosen. |
+
+The witness need not be able to restore anything. It only has to show whether the running members lack something, and then they stop as before. So a position is enough,
+and it covers every kind of command, also those that come later.
+
+An entry that **all** members have needs no witness: every majority has a disk that is not old. So a healthy cluster waits for its slowest follower, and asks nothing
+of the store. That kept every behaviour during a store's outage, which was the main worry. The leader still writes a watermark at the start of its term, since
+"none" must mean "unknown" after an upgrade, and one a minute while it works, which catches most restores of more disks than the promise allows for.
+
+## The fence
+
+The first design had heirs write a fence and then read the watermarks, and the leader write a watermark and then look for a fence. A fence whose heirs then find
+a doubt stays for good, though, and stops a ledger that is sound. The gates are the better fence. The leader writes, and then hears from a majority. The heirs close
+their gates, and then read. One of the two must notice the other. The conditional write is left with one job: no two rescues get the same era.
+
+Watermarks can then be deleted, which entries behind a conditional write cannot. A leader sweeps after every 32.
+
+## Eras
+
+An old disk has forgotten its votes too, so the new leader could get the old leader's term, and Raft would take two different logs for equal. The forced recovery
+prevents that with a list of absentees in memory and a new ledger id, which comes only with the first commit. A restart between the two loses both. That is bearable
+when an operator has made sure that the missing member is stopped, and not otherwise.
+
+So a rescue moves its heirs to the next multiple of 100,000 terms, on disk, before they vote, and the gate refuses messages from another such range. It needs no new file, the ids of attempts
+stay unique, and workers follow the new leader by the rule that they have. The ledger keeps its id, so the logbook needs no takeover.
+
+A pact names each heir's *life*, a number that is drawn at each start behind the gate. A member that has opened its gate or restarted since it showed its log cannot enter.
+There are exactly as many heirs as make a majority, so that the highest log must win.
+
+## What an old leader can still do
+
+It lives on with entries that the others have dropped. Each thing that it does outside the ledger now waits until its view is safe:
+
+| Act | Harm without the wait |
+|---|---|
+| A commit's entry in the logbook, a series' start, a void | It publishes a run that the new leader has cancelled. |
+| The record of a failure or a revocation | The new leader finds itself behind its warehouse, and asks for a person. |
+| Deleting the files of a run that failed, or that it does not know | On S3 those are the published files of a run that went on. "A stale view is safe to act on" had stopped being true. |
+| Deleting a retired run | A run goes that the ledger still shows. |
+| The answer to any POST but `explain` and the repairs of coordinators | The client is told of something that is lost. |
+
+Workers act on entries that are not safe. So each execution goes on at the era's million, and its blocks on the workers are not used. Keeping the number was weighed: every
+start, round and revision would have to be safe before a worker hears of it, and then runs stand still whenever a coordinator and the store are away together. Keeping it only for plans without
+a choice fails on a lost revision, whose number would be used twice. A mutant that keeps the numbers publishes wrong rows in the simulator. Stored work has no execution number in its name, and so serves.
+
+A replacement is the one change after which a majority of the new members need not meet a majority of the old. So it first writes a watermark that forbids a rescue, and
+needs the store for that. The next watermark lifts it.
+
+## Evidence
+
+All figures are measured. `RescueSimulationTest` runs the real `RestartRule`, `Rescue` and `Safekeeping` over a model of Raft, with three or five members. For four minutes it kills, pauses and cuts them off,
+rolls back or wipes a minority, and delays or fails the store. It aims at a leader that commits with a bare majority and lives on, and at the moments of a pact. No leader may answer without
+a confirmed entry, no term may have two leaders, and no member may keep an entry that was dropped. Then a minority goes for good, another restarts, and a command must be confirmed within a minute.
+
+| Of 20,000 seeds | |
+|---|---|
+| Broke a promise | 0 |
+| Had a rescue during the storm | 16,773 |
+| Dropped an entry that an old leader had applied | 1,200 |
+| Refused to go on for an old disk | 2,730 |
+| Ended waiting for an operator, with an old disk beside members that had missed an era | 424 |
+| Ended so without an old disk | 3 |
+
+The last three were my wrong guess that rescues always converge. After two rescues in a row are cut short, a member's term no longer shows that it was an heir of the first.
+It could give up its log and still vote. That is more rules for one storm in 7,000, so they stop, and the test allows exactly that case.
+
+`RescuedNightsTest` runs whole nights on the real ledger, commit and scheduler, and drops entries that are not yet safe while their leader still reaches the workers and the warehouse.
+
+Neither simulator has a replacement of members, a second ledger or the forced recovery. `RescueDoubtsTest` has their doubts, and `RescueTest` runs four cases on Ratis.
+
