@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.work.Mark;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ public final class Preparation {
                 shelf.scope().timeZone(),
                 Scanner.readableFolders(root),
                 Slot.DISABLED_OPTIMIZERS);
-        keeper = new RowKeeper(shelf, root, source, scratch, LEAST_SAVING, this::note);
+        keeper = new RowKeeper(shelf, root, source, scratch, Mark.NONE, LEAST_SAVING, this::note);
     }
 
     /**

@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.work.Mark;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class TaskScan implements BatchStream {
     private @Nullable Scanner scanner;
     private @Nullable RowKeeper keeper;
     private int keptSplits;
+    private int largeSplits;
 
     /** @param layout those of the scan's columns that it gives */
     TaskScan(Task task, Rel.Scan scan, List<RowFilter> filters, List<Column> layout) {
@@ -54,29 +56,32 @@ final class TaskScan implements BatchStream {
     private BatchStream reusing(StableUse use, List<Split> splits) {
         Shelf shelf = task.shelf();
         List<Column> tested = Layouts.union(layout, Filters.reads(use.further()));
+        boolean stores = use.isWorthStoring() && hashesAll();
+        Mark mark = stores ? new Mark(attempt.run().runId().hashCode(), splits.hashCode()) : Mark.NONE;
         StoredScan found =
-                new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested));
+                new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested), mark);
         stored = found;
         return Streams.followedBy(
                 Filters.apply(use.further(), task.whileWanted(found), tested, layout),
-                Streams.lazy(() -> use.isWorthStoring() && hashesAll()
-                        ? storing(shelf, use, found.rest())
+                Streams.lazy(() -> stores
+                        ? storing(shelf, use, found.rest(), mark)
                         : open(found.rest(), layout, filters)));
     }
 
-    private BatchStream storing(Shelf shelf, StableUse use, List<Split> splits) {
+    private BatchStream storing(Shelf shelf, StableUse use, List<Split> splits, Mark mark) {
         RowKeeper own = new RowKeeper(
-                shelf, attempt.rootOf(scan.source()), source, task.slot().scratch(), LEAST_SAVING, this::judge);
+                shelf, attempt.rootOf(scan.source()), source, task.slot().scratch(), mark, LEAST_SAVING, this::judge);
         keeper = own;
         Scanner all = open(splits, use.columns(), Lists.map(filters, filter -> Filters.watched(filter, own::stop)));
         all.tell(own);
         return Streams.pick(all, use.columns(), layout);
     }
 
-    /** A source's files are alike, so one that is too large spares the others the attempt. */
+    /** A source's files are alike, so a few that are too large spare the others the attempt. */
     private void judge(RowKeeper.Kept kept) {
         keptSplits += kept.verdict() == RowKeeper.Verdict.STORED ? 1 : 0;
-        if (kept.verdict() == RowKeeper.Verdict.TOO_LARGE && keeper != null && keptSplits == 0) {
+        largeSplits += kept.verdict() == RowKeeper.Verdict.TOO_LARGE ? 1 : 0;
+        if (keeper != null && largeSplits > keptSplits + 2) {
             keeper.stop();
         }
     }

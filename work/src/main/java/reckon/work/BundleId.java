@@ -9,14 +9,14 @@ import java.util.regex.Pattern;
 
 /**
  * The name of a bundle's one object, which has its entries end to end and then their index. The name tells where the index is,
- * so one request reads it. Names sort by their time.
+ * so one request reads it.
  */
-record BundleId(long millis, String random, long dataBytes, int entries) {
+record BundleId(Mark mark, long millis, String random, long dataBytes, int entries) {
     /** Ends the name of a file that is still being written. */
     static final String DRAFT = ".draft";
 
     private static final Pattern FORM =
-            Pattern.compile("([0-9a-f]{11})-([0-9a-f]{16})-([0-9a-f]{1,12})-([0-9a-f]{1,6})");
+            Pattern.compile("([0-9a-f]{8})-([0-9a-f]{11})-([0-9a-f]{8})-([0-9a-f]{16})-([0-9a-f]{1,12})-([0-9a-f]{1,6})");
     private static final AtomicLong LAST_MILLIS = new AtomicLong();
 
     /** Later than the last, so that a bundle sorts after all that this process has made. */
@@ -24,9 +24,8 @@ record BundleId(long millis, String random, long dataBytes, int entries) {
         return LAST_MILLIS.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
     }
 
-    static BundleId next(long millis, long dataBytes, int entries) {
-        return new BundleId(
-                millis, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()), dataBytes, entries);
+    static BundleId next(Mark mark, long millis, long dataBytes, int entries) {
+        return new BundleId(mark, millis, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()), dataBytes, entries);
     }
 
     /** Empty for anything else, such as a draft or a file that someone has put there. */
@@ -34,11 +33,13 @@ record BundleId(long millis, String random, long dataBytes, int entries) {
         Matcher parts = FORM.matcher(text);
         return parts.matches()
                 ? Optional.of(new BundleId(
-                        Long.parseLong(parts.group(1), 16),
-                        parts.group(2),
-                        Long.parseLong(parts.group(3), 16),
-                        Integer.parseInt(parts.group(4), 16)))
+                        new Mark(HexFormat.fromHexDigits(parts.group(1)), HexFormat.fromHexDigits(parts.group(3))), Long.parseLong(parts.group(2), 16), parts.group(4), Long.parseLong(parts.group(5), 16), Integer.parseInt(parts.group(6), 16)))
                 : Optional.empty();
+    }
+
+    /** What the names of all of a run's bundles begin with. */
+    static String startOf(Mark mark) {
+        return HexFormat.of().toHexDigits(mark.run());
     }
 
     long bytes() {
@@ -47,7 +48,6 @@ record BundleId(long millis, String random, long dataBytes, int entries) {
 
     @Override
     public String toString() {
-        return HexFormat.of().toHexDigits(millis, 11) + "-" + random + "-" + Long.toHexString(dataBytes) + "-"
-                + Integer.toHexString(entries);
+        return String.join("-", startOf(mark), HexFormat.of().toHexDigits(millis, 11), HexFormat.of().toHexDigits(mark.task()), random, Long.toHexString(dataBytes), Integer.toHexString(entries));
     }
 }

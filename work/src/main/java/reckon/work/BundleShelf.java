@@ -26,7 +26,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     @Override
     public Map<Name, Entry> index(Name group) {
         List<String> paths =
-                new Misses().attempt(() -> objects.list(group.sha256())).orElse(List.of());
+                new Misses().attempt(() -> objects.list(group.sha256(), "")).orElse(List.of());
         return index(group, Lists.map(paths, BundleShelf::bundleOf));
     }
 
@@ -38,13 +38,9 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     public Map<Name, Entry> index(Name group, List<String> bundles) {
         Map<String, byte[]> indexes = new HashMap<>();
         List<BundleId> unseen = new ArrayList<>();
-        List<String> oldestFirst = bundles.stream().sorted().distinct().toList();
-        for (String bundle : oldestFirst) {
-            SeenIndexes.SHARED
-                    .find(bundle)
-                    .ifPresentOrElse(
-                            index -> indexes.put(bundle, index),
-                            () -> BundleId.parse(bundle).ifPresent(unseen::add));
+        List<BundleId> oldestFirst = idsOf(bundles);
+        for (BundleId id : oldestFirst) {
+            SeenIndexes.SHARED.find(id.toString()).ifPresentOrElse(index -> indexes.put(id.toString(), index), () -> unseen.add(id));
         }
         Misses misses = new Misses();
         List<Optional<byte[]>> fetched = Requests.map(
@@ -61,7 +57,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
             });
         }
         Map<Name, Entry> entries = new HashMap<>();
-        for (String bundle : oldestFirst) {
+        for (String bundle : Lists.map(oldestFirst, BundleId::toString)) {
             BundleIndex.decode(bundle, indexes.getOrDefault(bundle, new byte[0]))
                     .forEach(entry -> entries.put(entry.name(), entry));
         }
@@ -74,8 +70,22 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     }
 
     @Override
-    public Bundle create(Name group, Path scratch) {
-        return new BundleWriter(objects, group, scratch, BundleId::now);
+    public Bundle create(Name group, Path scratch, Mark mark) {
+        return new BundleWriter(objects, group, scratch, mark, BundleId::now);
+    }
+
+    @Override
+    public List<String> marked(Name group, Mark mark) {
+        return Lists.map(Lists.filter(idsOf(RecentListings.of(objects, group.sha256(), BundleId.startOf(mark))), id -> id.mark().equals(mark)), BundleId::toString);
+    }
+
+    /** The oldest first. */
+    private static List<BundleId> idsOf(List<String> pathsOrBundles) {
+        return pathsOrBundles.stream()
+                .distinct()
+                .flatMap(path -> BundleId.parse(bundleOf(path)).stream())
+                .sorted(Comparator.comparingLong(BundleId::millis))
+                .toList();
     }
 
     @Override
@@ -87,18 +97,14 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     @Override
     public void compact(Name group, Path scratch) {
         Misses misses = new Misses();
-        List<BundleId> small = misses.attempt(() -> objects.list(group.sha256())).orElse(List.of()).stream()
-                .flatMap(path -> BundleId.parse(bundleOf(path)).stream())
-                .filter(id -> id.bytes() < SMALL_BYTES)
-                .sorted(Comparator.comparingLong(BundleId::millis))
-                .toList();
+        List<BundleId> small = Lists.filter(idsOf(misses.attempt(() -> objects.list(group.sha256(), "")).orElse(List.of())), id -> id.bytes() < SMALL_BYTES);
         if (small.size() <= MOST_SMALL_BUNDLES) {
             return;
         }
         List<Entry> entries = index(group, Lists.map(small, BundleId::toString)).values().stream()
                 .sorted(Entry.BY_PLACE)
                 .toList();
-        try (Bundle joined = new BundleWriter(objects, group, scratch, small.getFirst()::millis)) {
+        try (Bundle joined = new BundleWriter(objects, group, scratch, Mark.NONE, small.getFirst()::millis)) {
             Iterator<Optional<byte[]>> read = read(group, entries);
             entries.forEach(entry -> read.next().ifPresent(bytes -> joined.add(entry.name(), bytes, entry.count())));
             if (!joined.finishOrDrop().isEmpty()) {
@@ -126,7 +132,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
 
     private List<Listed> newestFirst() {
         try {
-            return objects.list("").stream()
+            return objects.list("", "").stream()
                     .flatMap(path -> BundleId.parse(bundleOf(path).replace(BundleId.DRAFT, "")).stream()
                             .map(id -> new Listed(path, id)))
                     .sorted(Comparator.comparingLong(

@@ -23,6 +23,7 @@ final class BundleWriter implements Bundle {
 
     private final ShelfObjects objects;
     private final Name group;
+    private final Mark mark;
     private final LongSupplier millis;
     private final Path file;
     private final DeferredFileOutputStream out;
@@ -30,7 +31,8 @@ final class BundleWriter implements Bundle {
     private long dataBytes;
     private @Nullable IOException failure;
 
-    BundleWriter(ShelfObjects objects, Name group, Path scratch, LongSupplier millis) {
+    BundleWriter(ShelfObjects objects, Name group, Path scratch, Mark mark, LongSupplier millis) {
+        this.mark = mark;
         this.millis = millis;
         this.objects = objects;
         this.group = group;
@@ -98,7 +100,7 @@ final class BundleWriter implements Bundle {
         out.write(index);
         out.close();
         String bundle =
-                BundleId.next(millis.getAsLong(), dataBytes, entries.size()).toString();
+                BundleId.next(mark, millis.getAsLong(), dataBytes, entries.size()).toString();
         if (out.isInMemory()) {
             objects.write(group + "/" + bundle, out.getData());
         } else {

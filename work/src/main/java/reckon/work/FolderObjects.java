@@ -20,9 +20,9 @@ record FolderObjects(Path root) implements ShelfObjects {
     private static final long MOST_RESERVE_BYTES = 50L << 30;
 
     @Override
-    public List<String> list(String group) {
+    public List<String> list(String group, String start) {
         return (group.isEmpty() ? namesIn(root) : Stream.of(group))
-                .flatMap(folder -> namesIn(root.resolve(folder)).map(name -> folder + "/" + name))
+                .flatMap(folder -> namesIn(root.resolve(folder)).filter(name -> name.startsWith(start)).map(name -> folder + "/" + name))
                 .toList();
     }
 

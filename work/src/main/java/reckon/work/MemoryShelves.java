@@ -29,8 +29,8 @@ public final class MemoryShelves implements ShelfObjects {
     }
 
     @Override
-    public List<String> list(String group) {
-        return objects.keySet().stream().filter(path -> path.startsWith(group)).toList();
+    public List<String> list(String group, String start) {
+        return objects.keySet().stream().filter(path -> path.startsWith(group.isEmpty() ? "" : group + "/" + start)).toList();
     }
 
     @Override

@@ -39,8 +39,13 @@ enum NoShelf implements Shelf, Bundle {
     }
 
     @Override
-    public Bundle create(Name group, Path scratch) {
+    public Bundle create(Name group, Path scratch, Mark mark) {
         return this;
+    }
+
+    @Override
+    public List<String> marked(Name group, Mark mark) {
+        return List.of();
     }
 
     @Override

@@ -16,8 +16,8 @@ record S3Objects(S3Store store, S3Address root) implements ShelfObjects {
     }
 
     @Override
-    public List<String> list(String group) {
-        return store.list(root.bucket(), root.folderPrefix() + (group.isEmpty() ? "" : group + "/")).stream()
+    public List<String> list(String group, String start) {
+        return store.list(root.bucket(), root.folderPrefix() + (group.isEmpty() ? "" : group + "/" + start)).stream()
                 .map(object ->
                         object.address().key().substring(root.folderPrefix().length()))
                 .toList();

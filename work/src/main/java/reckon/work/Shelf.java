@@ -80,7 +80,14 @@ public interface Shelf {
     }
 
     /** @param scratch a local folder, for a large bundle on its way */
-    Bundle create(Name group, Path scratch);
+    default Bundle create(Name group, Path scratch) {
+        return create(group, scratch, Mark.NONE);
+    }
+
+    Bundle create(Name group, Path scratch, Mark mark);
+
+    /** The bundles with a mark, but perhaps those of the last two seconds. The tasks of a process share a listing. */
+    List<String> marked(Name group, Mark mark);
 
     /** Does work that only stores, and for which nothing waits. */
     default void later(Runnable storing) {}

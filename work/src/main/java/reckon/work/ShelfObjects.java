@@ -15,8 +15,11 @@ interface ShelfObjects {
         Thread.ofPlatform().name("shelf-later").daemon().start(storing);
     }
 
-    /** @param group empty for all */
-    List<String> list(String group) throws IOException;
+    /**
+     * @param group empty for all
+     * @param start of the bundles' names, within one group
+     */
+    List<String> list(String group, String start) throws IOException;
 
     /** Fails unless the object has all of these bytes. */
     byte[] read(String path, long offset, int length) throws IOException;

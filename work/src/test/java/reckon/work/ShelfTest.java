@@ -112,7 +112,7 @@ class ShelfTest {
         shelf.compact(GROUP, folder);
         assertThat(memory.objects()).hasSize(1);
         assertThat(shelf.index(GROUP)).hasSize(17).allSatisfy((_, entry) -> {
-            assertThat(entry.bundle()).startsWith(first.split("-", -1)[0]);
+            assertThat(entry.bundle()).contains(first.split("-", -1)[1]);
             assertThat(read(shelf, List.of(entry)).getFirst()).hasValue(bytes((int) entry.count(), 10));
         });
     }

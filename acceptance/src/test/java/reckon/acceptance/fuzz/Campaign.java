@@ -30,25 +30,20 @@ final class Campaign {
     private final SortedMap<String, Integer> seen = new TreeMap<>();
     private final List<String> faults = new ArrayList<>();
 
-    private final boolean revises;
+    private final Engine.Mode mode;
 
-    private Campaign(boolean revises) {
-        this.revises = revises;
+    private Campaign(Engine.Mode mode) {
+        this.mode = mode;
     }
 
     /** The input of a faulty seed stays in the folder. */
     static Campaign run(List<Long> seeds, int threads, Path folder) throws InterruptedException, ExecutionException {
-        return run(new Campaign(false), seeds, threads, folder);
+        return run(Engine.Mode.PLAIN, seeds, threads, folder);
     }
 
-    /** Each pipeline is planned again with the counts of its first run, and judged by its second. */
-    static Campaign runRevised(List<Long> seeds, int threads, Path folder)
+    static Campaign run(Engine.Mode mode, List<Long> seeds, int threads, Path folder)
             throws InterruptedException, ExecutionException {
-        return run(new Campaign(true), seeds, threads, folder);
-    }
-
-    private static Campaign run(Campaign campaign, List<Long> seeds, int threads, Path folder)
-            throws InterruptedException, ExecutionException {
+        Campaign campaign = new Campaign(mode);
         Queue<List<Long>> groups = new ConcurrentLinkedQueue<>(seeds.stream()
                 .collect(Collectors.groupingBy(seed -> seed / SEEDS_PER_DATASET, TreeMap::new, Collectors.toList()))
                 .values());
@@ -65,13 +60,17 @@ final class Campaign {
     }
 
     private boolean work(Queue<List<Long>> groups, Path folder, int thread) throws IOException, SQLException {
-        try (Engine engine = new Engine(folder.resolve("scratch-" + thread), revises)) {
+        try (Engine engine = new Engine(folder.resolve("scratch-" + thread), mode)) {
             for (List<Long> group = groups.poll(); group != null; group = groups.poll()) {
                 long dataSeed = group.getFirst() / SEEDS_PER_DATASET;
                 Path home = folder.resolve("data-" + dataSeed);
                 boolean faulty = false;
                 try (Judge judge = new Judge(engine, dataSeed, home)) {
                     for (long seed : group) {
+                        Dice dice = new Dice(-seed);
+                        if (mode == Engine.Mode.SHELVED && dice.percent(40)) {
+                            judge.changeAFile(dice);
+                        }
                         faulty |= judge(judge, seed, home, engine);
                     }
                 }

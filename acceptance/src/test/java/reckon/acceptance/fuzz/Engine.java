@@ -35,24 +35,36 @@ final class Engine implements AutoCloseable {
     static final Map<String, String> VARIABLES = Map.of("day", "2027-01-04");
     static final String TIME_ZONE = "America/Los_Angeles";
 
-    private final boolean revises;
+    enum Mode {
+        PLAIN,
+        /** Each pipeline is planned again with the counts of its first run, and judged by its second. */
+        REVISED,
+        /** Each finds some of its rows stored, and the files change between them. */
+        SHELVED
+    }
+
+    final Mode mode;
+    private final Shelving shelving = new Shelving();
+    private final Path scratch;
     private final LocalExecution roomy;
     private final LocalExecution starved;
     private final SortedMap<String, Integer> seen = new TreeMap<>();
     private @Nullable Planned last;
 
-    Engine(Path scratch, boolean revises) {
-        this.revises = revises;
-        roomy = new LocalExecution(scratch.resolve("roomy"), 1);
-        starved = new LocalExecution(scratch.resolve("starved"), 1, new MemorySplit(0, 0, 1, 1, 256 << 20));
+    Engine(Path scratch, Mode mode) {
+        this.mode = mode;
+        this.scratch = scratch;
+        roomy = new LocalExecution(scratch.resolve("roomy"), 1, MemorySplit.of(1L << 30, 1), _ -> shelving.shelf);
+        starved = new LocalExecution(scratch.resolve("starved"), 1, new MemorySplit(0, 0, 1, 1, 256 << 20), _ -> shelving.shelf);
     }
 
     void run(String sql, Setting setting, Catalog catalog, Path input, Path out) {
-        Pipeline pipeline = Binder.bind(
+        Pipeline bound = Binder.bind(
                 "random.sql",
                 sql,
                 new BindSettings(VARIABLES, Instant.EPOCH, TIME_ZONE),
                 spec -> inflated(catalog.pin(spec), setting.inflation()));
+        Pipeline pipeline = mode == Mode.SHELVED ? shelving.prepared(bound, input, scratch, new Dice(sql.hashCode())) : bound;
         Revisable.Plan plan = switch (setting.knowledge()) {
             case NOTHING -> Revisable.plan(pipeline, Statistics.NONE, setting.options());
             case LIES -> Revisable.plan(pipeline, new Lies(setting.options().rowsPerTask()), setting.options());
@@ -67,7 +79,10 @@ final class Engine implements AutoCloseable {
         count(plan.planned());
         LocalExecution execution = setting.starved() ? starved : roomy;
         List<FinishedTask> tasks = execution.run(plan.planned().plan(), input, out, TIME_ZONE, new TreeMap<>());
-        if (revises && plan.revisable().mayChange()) {
+        if (tasks.stream().flatMap(task -> task.report().scans().stream()).anyMatch(scan -> !scan.reusedFiles().isEmpty())) {
+            seen.merge("reused", 1, Integer::sum);
+        }
+        if (mode == Mode.REVISED && plan.revisable().mayChange()) {
             revise(plan, tasks).ifPresent(next -> {
                 last = next;
                 FileUtils.deleteQuietly(out.toFile());

@@ -45,7 +45,7 @@ final class Judge implements AutoCloseable {
     private final long dataSeed;
     private final Dataset data;
     private final LocalSite site = new LocalSite();
-    private final Catalog catalog;
+    private Catalog catalog;
     private final Connection comparer;
 
     Judge(Engine engine, long dataSeed, Path folder) throws IOException, SQLException {
@@ -56,6 +56,12 @@ final class Judge implements AutoCloseable {
         data = Dataset.write(dataSeed, input);
         catalog = catalogOf(input);
         comparer = Databases.open(Databases.Settings.reading(List.of(folder)));
+    }
+
+    void changeAFile(Dice dice) throws IOException, SQLException {
+        Shelving.changeAFile(input, comparer, dice);
+        catalog.close();
+        catalog = catalogOf(input);
     }
 
     Dataset data() {

@@ -68,10 +68,25 @@ class RandomPipelinesTest {
                 .boxed()
                 .toList();
 
-        Campaign campaign = Campaign.runRevised(seeds, Integer.getInteger("fuzz.threads", 2), folder);
+        Campaign campaign = Campaign.run(Engine.Mode.REVISED, seeds, Integer.getInteger("fuzz.threads", 2), folder);
 
         System.out.println(campaign);
         assertThat(campaign.faults()).isEmpty();
         assertThat(campaign.operatorsAndRules()).contains("revised", "inherited");
+    }
+
+    @Test
+    void soDoesAPlanThatFindsSomeRowsStored(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws InterruptedException, ExecutionException {
+        long first = Long.getLong("fuzz.first", 0);
+        List<Long> seeds = LongStream.range(first, first + Integer.getInteger("fuzz.seeds", USUAL_SEEDS / 4))
+                .boxed()
+                .toList();
+
+        Campaign campaign = Campaign.run(Engine.Mode.SHELVED, seeds, Integer.getInteger("fuzz.threads", 2), folder);
+
+        System.out.println(campaign);
+        assertThat(campaign.faults()).isEmpty();
+        assertThat(campaign.operatorsAndRules()).contains("reused");
     }
 }

@@ -163,7 +163,7 @@ final class Depots implements AutoCloseable {
     }
 
     /** Nothing is stored of a file whose folder's clock has not moved on. */
-    private static void awaitTick() {
+    static void awaitTick() {
         for (long end = System.currentTimeMillis() + 60; System.currentTimeMillis() < end; ) {
             LockSupport.parkNanos(10_000_000);
         }

@@ -1,5 +1,6 @@
 package reckon.acceptance.stored;
 
+import reckon.work.Mark;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
@@ -74,8 +75,13 @@ record Forgetful(Shelf shelf, String lacking, Set<Class<?>> named) implements Sh
     }
 
     @Override
-    public Bundle create(Name group, Path scratch) {
-        return shelf.create(group, scratch);
+    public Bundle create(Name group, Path scratch, Mark mark) {
+        return shelf.create(group, scratch, mark);
+    }
+
+    @Override
+    public List<String> marked(Name group, Mark mark) {
+        return shelf.marked(group, mark);
     }
 
     @Override

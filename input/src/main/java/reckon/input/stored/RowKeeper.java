@@ -1,5 +1,6 @@
 package reckon.input.stored;
 
+import reckon.work.Mark;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,12 +53,12 @@ public final class RowKeeper implements Scanner.Listener {
      *
      * @param leastSaving how many times smaller than what was read the rows must be
      */
-    public RowKeeper(Shelf shelf, String root, Source source, Path scratch, int leastSaving, Consumer<Kept> onSplit) {
+    public RowKeeper(Shelf shelf, String root, Source source, Path scratch, Mark mark, int leastSaving, Consumer<Kept> onSplit) {
         this.source = source;
         this.leastSaving = leastSaving;
         this.onSplit = onSplit;
         names = new RowNames(shelf, root, source);
-        bundle = shelf.create(names.group(), scratch);
+        bundle = shelf.create(names.group(), scratch, mark);
     }
 
     /** For the caller to finish or close. */

@@ -1,5 +1,7 @@
 package reckon.input.stored;
 
+import java.util.stream.Stream;
+import reckon.work.Mark;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -27,6 +29,9 @@ import reckon.work.Shelf;
 public final class StoredScan implements BatchStream {
     private static final int BATCH_ROWS = 1 << 14;
 
+    /** Fewer are read again in about the time of a listing and a fetch. */
+    private static final long LEAST_BYTES_TO_LOOK = 8 << 20;
+
     private record Found(Split split, Entry entry) {}
 
     private final List<Split> rest = new ArrayList<>();
@@ -42,19 +47,17 @@ public final class StoredScan implements BatchStream {
     /**
      * @param source with a stable scan and hints
      * @param columns the positions of those wanted among the stable scan's
+     * @param mark that of the bundles which an earlier attempt at the task may have stored, since the plan was made
      */
-    public StoredScan(Shelf shelf, String root, Source source, List<Split> splits, int[] columns) {
+    public StoredScan(Shelf shelf, String root, Source source, List<Split> splits, int[] columns, Mark mark) {
         this.columns = columns;
         ShelfHints hints = Objects.requireNonNull(source.hints());
         RowNames names = new RowNames(shelf, root, source);
-        Map<Name, Entry> index = shelf.index(
-                names.group(),
-                splits.stream()
-                        .flatMap(split -> hints.bundlesOf(split.file()).stream())
-                        .toList());
+        List<String> own = mark.equals(Mark.NONE) || bytesWithoutHints(source, splits, hints) < LEAST_BYTES_TO_LOOK ? List.of() : shelf.marked(names.group(), mark);
+        Map<Name, Entry> index = shelf.index(names.group(), Stream.concat(own.stream(), splits.stream().flatMap(split -> hints.bundlesOf(split.file()).stream())).toList());
         List<Found> found = new ArrayList<>();
         for (Split split : splits) {
-            int end = hints.bundlesOf(split.file()).isEmpty() ? split.firstPiece() : find(split, names, index, found);
+            int end = index.isEmpty() ? split.firstPiece() : find(split, names, index, found);
             if (end < split.endPiece()) {
                 rest.add(new Split(split.file(), end, split.endPiece()));
             }
@@ -62,6 +65,16 @@ public final class StoredScan implements BatchStream {
         found.sort(Comparator.comparing(Found::entry, Entry.BY_PLACE));
         expected = found.iterator();
         fetched = shelf.read(names.group(), Lists.map(found, Found::entry), bytes -> fetchedBytes += bytes);
+    }
+
+    private static long bytesWithoutHints(Source source, List<Split> splits, ShelfHints hints) {
+        return splits.stream()
+                .filter(split -> hints.bundlesOf(split.file()).isEmpty())
+                .mapToLong(split -> {
+                    Source.PinnedFile file = source.files().get(split.file());
+                    return file.bytes() / Math.max(1, file.pieces()) * (split.endPiece() - split.firstPiece());
+                })
+                .sum();
     }
 
     /** Returns the piece at which the entries that follow one another from the split's start end. */
