@@ -1,6 +1,5 @@
 package reckon.task;
 
-import reckon.work.Mark;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import reckon.plan.StableScan;
 import reckon.plan.Type;
 import reckon.sql.database.Databases;
 import reckon.work.Bundle;
+import reckon.work.Mark;
 import reckon.work.Shelf;
 
 /** Stores the rows of some files of a source in one bundle, outside of any run. A bad file costs the others nothing. */

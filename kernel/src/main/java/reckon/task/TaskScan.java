@@ -1,6 +1,5 @@
 package reckon.task;
 
-import reckon.work.Mark;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,7 @@ import reckon.plan.Rel;
 import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.Split;
+import reckon.work.Mark;
 import reckon.work.Shelf;
 
 /** One scan of one task: the stored rows of its splits, and then the files that have none, whose rows it stores if that is cheap. */
@@ -63,9 +63,8 @@ final class TaskScan implements BatchStream {
         stored = found;
         return Streams.followedBy(
                 Filters.apply(use.further(), task.whileWanted(found), tested, layout),
-                Streams.lazy(() -> stores
-                        ? storing(shelf, use, found.rest(), mark)
-                        : open(found.rest(), layout, filters)));
+                Streams.lazy(
+                        () -> stores ? storing(shelf, use, found.rest(), mark) : open(found.rest(), layout, filters)));
     }
 
     private BatchStream storing(Shelf shelf, StableUse use, List<Split> splits, Mark mark) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import reckon.plan.Scanned;
 import reckon.plan.Source;
+import reckon.plan.Stage;
 
 /** What a run's attempts have read of its input, and of the stored rows that stand for it. */
 final class Fetches {
@@ -17,11 +18,18 @@ final class Fetches {
     void add(List<Scanned> scans) {
         for (Scanned scan : scans) {
             bytes += scan.fetchedBytes();
-            for (int file : scan.reusedFiles()) {
-                reusedBySource.computeIfAbsent(scan.source(), _ -> new BitSet()).set(file);
-                reusedFiles = -1;
-            }
+            scan.reusedFiles().forEach(file -> reuse(scan.source(), file));
         }
+    }
+
+    /** For a task whose own output was stored, so that it has read none of its files. */
+    void addSpared(List<Scanned> scans, Stage stage, int task) {
+        scans.forEach(scan -> stage.splits().get(task).forEach(split -> reuse(scan.source(), split.file())));
+    }
+
+    private void reuse(int source, int file) {
+        reusedBySource.computeIfAbsent(source, _ -> new BitSet()).set(file);
+        reusedFiles = -1;
     }
 
     long bytes() {

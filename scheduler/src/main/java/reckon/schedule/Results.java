@@ -56,8 +56,13 @@ final class Results {
                 task.stage.storing--;
             }
             task.finished = result;
+            spare(task, result);
         }
         lineage.satisfy(task);
+    }
+
+    private void spare(Task task, Result stored) {
+        run.fetches.addSpared(stored.report().scans(), task.stage.stage, task.index);
     }
 
     /** Returns whether it is the first attempt of its task to finish. */
@@ -124,6 +129,9 @@ final class Results {
         attempt.startedMillis = attempt.leftSlotMillis(run.now) - result.millis();
         run.shuffledBytes += state == State.OVERTAKEN ? 0 : result.remoteBytes();
         run.fetches.add(result.report().scans());
+        if (attempt.restores) {
+            spare(task, result);
+        }
     }
 
     /** Makes the leader's picture of a worker match its inventory. */

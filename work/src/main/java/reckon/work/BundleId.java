@@ -15,8 +15,8 @@ record BundleId(Mark mark, long millis, String random, long dataBytes, int entri
     /** Ends the name of a file that is still being written. */
     static final String DRAFT = ".draft";
 
-    private static final Pattern FORM =
-            Pattern.compile("([0-9a-f]{8})-([0-9a-f]{11})-([0-9a-f]{8})-([0-9a-f]{16})-([0-9a-f]{1,12})-([0-9a-f]{1,6})");
+    private static final Pattern FORM = Pattern.compile(
+            "([0-9a-f]{8})-([0-9a-f]{11})-([0-9a-f]{8})-([0-9a-f]{16})-([0-9a-f]{1,12})-([0-9a-f]{1,6})");
     private static final AtomicLong LAST_MILLIS = new AtomicLong();
 
     /** Later than the last, so that a bundle sorts after all that this process has made. */
@@ -25,7 +25,12 @@ record BundleId(Mark mark, long millis, String random, long dataBytes, int entri
     }
 
     static BundleId next(Mark mark, long millis, long dataBytes, int entries) {
-        return new BundleId(mark, millis, HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()), dataBytes, entries);
+        return new BundleId(
+                mark,
+                millis,
+                HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()),
+                dataBytes,
+                entries);
     }
 
     /** Empty for anything else, such as a draft or a file that someone has put there. */
@@ -33,7 +38,11 @@ record BundleId(Mark mark, long millis, String random, long dataBytes, int entri
         Matcher parts = FORM.matcher(text);
         return parts.matches()
                 ? Optional.of(new BundleId(
-                        new Mark(HexFormat.fromHexDigits(parts.group(1)), HexFormat.fromHexDigits(parts.group(3))), Long.parseLong(parts.group(2), 16), parts.group(4), Long.parseLong(parts.group(5), 16), Integer.parseInt(parts.group(6), 16)))
+                        new Mark(HexFormat.fromHexDigits(parts.group(1)), HexFormat.fromHexDigits(parts.group(3))),
+                        Long.parseLong(parts.group(2), 16),
+                        parts.group(4),
+                        Long.parseLong(parts.group(5), 16),
+                        Integer.parseInt(parts.group(6), 16)))
                 : Optional.empty();
     }
 
@@ -48,6 +57,13 @@ record BundleId(Mark mark, long millis, String random, long dataBytes, int entri
 
     @Override
     public String toString() {
-        return String.join("-", startOf(mark), HexFormat.of().toHexDigits(millis, 11), HexFormat.of().toHexDigits(mark.task()), random, Long.toHexString(dataBytes), Integer.toHexString(entries));
+        return String.join(
+                "-",
+                startOf(mark),
+                HexFormat.of().toHexDigits(millis, 11),
+                HexFormat.of().toHexDigits(mark.task()),
+                random,
+                Long.toHexString(dataBytes),
+                Integer.toHexString(entries));
     }
 }

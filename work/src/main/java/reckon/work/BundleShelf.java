@@ -40,7 +40,9 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
         List<BundleId> unseen = new ArrayList<>();
         List<BundleId> oldestFirst = idsOf(bundles);
         for (BundleId id : oldestFirst) {
-            SeenIndexes.SHARED.find(id.toString()).ifPresentOrElse(index -> indexes.put(id.toString(), index), () -> unseen.add(id));
+            SeenIndexes.SHARED
+                    .find(id.toString())
+                    .ifPresentOrElse(index -> indexes.put(id.toString(), index), () -> unseen.add(id));
         }
         Misses misses = new Misses();
         List<Optional<byte[]>> fetched = Requests.map(
@@ -76,7 +78,11 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
 
     @Override
     public List<String> marked(Name group, Mark mark) {
-        return Lists.map(Lists.filter(idsOf(RecentListings.of(objects, group.sha256(), BundleId.startOf(mark))), id -> id.mark().equals(mark)), BundleId::toString);
+        return Lists.map(
+                Lists.filter(
+                        idsOf(RecentListings.of(objects, group.sha256(), BundleId.startOf(mark))),
+                        id -> id.mark().equals(mark)),
+                BundleId::toString);
     }
 
     /** The oldest first. */
@@ -97,7 +103,9 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     @Override
     public void compact(Name group, Path scratch) {
         Misses misses = new Misses();
-        List<BundleId> small = Lists.filter(idsOf(misses.attempt(() -> objects.list(group.sha256(), "")).orElse(List.of())), id -> id.bytes() < SMALL_BYTES);
+        List<BundleId> small = Lists.filter(
+                idsOf(misses.attempt(() -> objects.list(group.sha256(), "")).orElse(List.of())),
+                id -> id.bytes() < SMALL_BYTES);
         if (small.size() <= MOST_SMALL_BUNDLES) {
             return;
         }

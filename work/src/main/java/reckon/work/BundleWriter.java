@@ -99,8 +99,8 @@ final class BundleWriter implements Bundle {
         byte[] index = BundleIndex.encode(entries);
         out.write(index);
         out.close();
-        String bundle =
-                BundleId.next(mark, millis.getAsLong(), dataBytes, entries.size()).toString();
+        String bundle = BundleId.next(mark, millis.getAsLong(), dataBytes, entries.size())
+                .toString();
         if (out.isInMemory()) {
             objects.write(group + "/" + bundle, out.getData());
         } else {

@@ -22,7 +22,9 @@ record FolderObjects(Path root) implements ShelfObjects {
     @Override
     public List<String> list(String group, String start) {
         return (group.isEmpty() ? namesIn(root) : Stream.of(group))
-                .flatMap(folder -> namesIn(root.resolve(folder)).filter(name -> name.startsWith(start)).map(name -> folder + "/" + name))
+                .flatMap(folder -> namesIn(root.resolve(folder))
+                        .filter(name -> name.startsWith(start))
+                        .map(name -> folder + "/" + name))
                 .toList();
     }
 

@@ -30,7 +30,9 @@ public final class MemoryShelves implements ShelfObjects {
 
     @Override
     public List<String> list(String group, String start) {
-        return objects.keySet().stream().filter(path -> path.startsWith(group.isEmpty() ? "" : group + "/" + start)).toList();
+        return objects.keySet().stream()
+                .filter(path -> path.startsWith(group.isEmpty() ? "" : group + "/" + start))
+                .toList();
     }
 
     @Override

@@ -28,10 +28,13 @@ final class RecentListings {
     private static synchronized Future<List<String>> shared(Key key) {
         long now = System.nanoTime();
         RECENT.values().removeIf(listing -> now - listing.nanos() > FRESH.toNanos());
-        return RECENT.computeIfAbsent(key, _ -> new Listing(now, Requests.start(() -> list(key)))).paths();
+        return RECENT.computeIfAbsent(key, _ -> new Listing(now, Requests.start(() -> list(key))))
+                .paths();
     }
 
     private static List<String> list(Key key) {
-        return new Misses().attempt(() -> key.objects().list(key.group(), key.start())).orElse(List.of());
+        return new Misses()
+                .attempt(() -> key.objects().list(key.group(), key.start()))
+                .orElse(List.of());
     }
 }

@@ -55,7 +55,8 @@ final class Engine implements AutoCloseable {
         this.mode = mode;
         this.scratch = scratch;
         roomy = new LocalExecution(scratch.resolve("roomy"), 1, MemorySplit.of(1L << 30, 1), _ -> shelving.shelf);
-        starved = new LocalExecution(scratch.resolve("starved"), 1, new MemorySplit(0, 0, 1, 1, 256 << 20), _ -> shelving.shelf);
+        starved = new LocalExecution(
+                scratch.resolve("starved"), 1, new MemorySplit(0, 0, 1, 1, 256 << 20), _ -> shelving.shelf);
     }
 
     void run(String sql, Setting setting, Catalog catalog, Path input, Path out) {
@@ -64,7 +65,8 @@ final class Engine implements AutoCloseable {
                 sql,
                 new BindSettings(VARIABLES, Instant.EPOCH, TIME_ZONE),
                 spec -> inflated(catalog.pin(spec), setting.inflation()));
-        Pipeline pipeline = mode == Mode.SHELVED ? shelving.prepared(bound, input, scratch, new Dice(sql.hashCode())) : bound;
+        Pipeline pipeline =
+                mode == Mode.SHELVED ? shelving.prepared(bound, input, scratch, new Dice(sql.hashCode())) : bound;
         Revisable.Plan plan = switch (setting.knowledge()) {
             case NOTHING -> Revisable.plan(pipeline, Statistics.NONE, setting.options());
             case LIES -> Revisable.plan(pipeline, new Lies(setting.options().rowsPerTask()), setting.options());
@@ -79,7 +81,9 @@ final class Engine implements AutoCloseable {
         count(plan.planned());
         LocalExecution execution = setting.starved() ? starved : roomy;
         List<FinishedTask> tasks = execution.run(plan.planned().plan(), input, out, TIME_ZONE, new TreeMap<>());
-        if (tasks.stream().flatMap(task -> task.report().scans().stream()).anyMatch(scan -> !scan.reusedFiles().isEmpty())) {
+        if (tasks.stream()
+                .flatMap(task -> task.report().scans().stream())
+                .anyMatch(scan -> !scan.reusedFiles().isEmpty())) {
             seen.merge("reused", 1, Integer::sum);
         }
         if (mode == Mode.REVISED && plan.revisable().mayChange()) {

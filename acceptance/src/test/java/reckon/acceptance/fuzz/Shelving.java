@@ -38,8 +38,11 @@ final class Shelving {
         }
         Pipeline hinted = pipeline.withSources(Lists.map(
                 pipeline.sources(),
-                source -> source.withHints(StoredFiles.find(shelf, input.toString(), source).hints())));
-        store.objects().values().forEach(bytes -> bytes[dice.below(bytes.length)] ^= (byte) (dice.below(200) == 0 ? 1 : 0));
+                source -> source.withHints(
+                        StoredFiles.find(shelf, input.toString(), source).hints())));
+        store.objects()
+                .values()
+                .forEach(bytes -> bytes[dice.below(bytes.length)] ^= (byte) (dice.below(200) == 0 ? 1 : 0));
         return hinted;
     }
 
@@ -59,8 +62,11 @@ final class Shelving {
         Databases.execute(
                 database,
                 "COPY (FROM read_parquet(%s) WHERE hash(%sid + %d) %% 8 > 0) TO %s (FORMAT parquet)"
-                        .formatted(Sql.literal(file.toString()), table, dice.below(1000), Sql.literal(draft.toString())));
-        Path target = files.size() < 5 && dice.percent(30) ? file.resolveSibling("late-" + dice.below(1000) + ".parquet") : file;
+                        .formatted(
+                                Sql.literal(file.toString()), table, dice.below(1000), Sql.literal(draft.toString())));
+        Path target = files.size() < 5 && dice.percent(30)
+                ? file.resolveSibling("late-" + dice.below(1000) + ".parquet")
+                : file;
         Files.move(draft, target, StandardCopyOption.REPLACE_EXISTING);
     }
 }

@@ -1,6 +1,5 @@
 package reckon.acceptance.stored;
 
-import reckon.work.Mark;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import reckon.work.Bundle;
 import reckon.work.Entry;
+import reckon.work.Mark;
 import reckon.work.Name;
 import reckon.work.Scope;
 import reckon.work.Shelf;

@@ -1,11 +1,10 @@
 package reckon.acceptance.stored;
 
-import reckon.plan.TaskPorts;
-import java.util.Collections;
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,6 +15,7 @@ import reckon.plan.RunSettings;
 import reckon.plan.Scanned;
 import reckon.plan.ShelfHints;
 import reckon.plan.StagePlan;
+import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.planner.driver.Planner;
 import reckon.task.Kernel;
@@ -46,17 +46,24 @@ class SecondAttemptTest {
             StagePlan plan = engine.bound(
                     "CREATE TABLE notes AS SELECT DISTINCT note FROM read_parquet('events/*.parquet') WHERE kind = 7;",
                     (pipeline, statistics) -> Planner.plan(
-                                    pipeline.withSources(Lists.map(pipeline.sources(), source -> source.withHints(ShelfHints.NONE))),
+                                    pipeline.withSources(
+                                            Lists.map(pipeline.sources(), source -> source.withHints(ShelfHints.NONE))),
                                     statistics,
                                     InProcess.OPTIONS.withRowsPerTask(500_000))
                             .plan());
             Depots.awaitTick();
             RunSettings run = new RunSettings(
-                    "night", engine.input().toString(), folder.resolve("warehouse").toString(), "UTC", new TreeMap<>(), 0);
+                    "night",
+                    engine.input().toString(),
+                    folder.resolve("warehouse").toString(),
+                    "UTC",
+                    new TreeMap<>(),
+                    0);
 
-            List<TaskReport> attempts = Lists.map(List.of("first", "second"), attempt -> kernel.run(
-                            plan, run, 0, 0, attempt, new Nowhere())
-                    .store());
+            List<TaskReport> attempts = Lists.map(
+                    List.of("first", "second"),
+                    attempt ->
+                            kernel.run(plan, run, 0, 0, attempt, new Nowhere()).store());
 
             Scanned first = attempts.getFirst().scans().getFirst();
             Scanned second = attempts.getLast().scans().getFirst();

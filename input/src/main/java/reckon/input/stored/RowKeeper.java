@@ -1,6 +1,5 @@
 package reckon.input.stored;
 
-import reckon.work.Mark;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import reckon.plan.FileRead;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.work.Bundle;
+import reckon.work.Mark;
 import reckon.work.Shelf;
 
 /** Puts the rows of each split that a scan finishes into a bundle. The scan must be exactly the source's stable one. */
@@ -53,7 +53,8 @@ public final class RowKeeper implements Scanner.Listener {
      *
      * @param leastSaving how many times smaller than what was read the rows must be
      */
-    public RowKeeper(Shelf shelf, String root, Source source, Path scratch, Mark mark, int leastSaving, Consumer<Kept> onSplit) {
+    public RowKeeper(
+            Shelf shelf, String root, Source source, Path scratch, Mark mark, int leastSaving, Consumer<Kept> onSplit) {
         this.source = source;
         this.leastSaving = leastSaving;
         this.onSplit = onSplit;

@@ -1,7 +1,5 @@
 package reckon.input.stored;
 
-import java.util.stream.Stream;
-import reckon.work.Mark;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -11,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
@@ -22,6 +21,7 @@ import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.work.Entry;
+import reckon.work.Mark;
 import reckon.work.Name;
 import reckon.work.Shelf;
 
@@ -53,8 +53,13 @@ public final class StoredScan implements BatchStream {
         this.columns = columns;
         ShelfHints hints = Objects.requireNonNull(source.hints());
         RowNames names = new RowNames(shelf, root, source);
-        List<String> own = mark.equals(Mark.NONE) || bytesWithoutHints(source, splits, hints) < LEAST_BYTES_TO_LOOK ? List.of() : shelf.marked(names.group(), mark);
-        Map<Name, Entry> index = shelf.index(names.group(), Stream.concat(own.stream(), splits.stream().flatMap(split -> hints.bundlesOf(split.file()).stream())).toList());
+        List<String> own = mark.equals(Mark.NONE) || bytesWithoutHints(source, splits, hints) < LEAST_BYTES_TO_LOOK
+                ? List.of()
+                : shelf.marked(names.group(), mark);
+        Map<Name, Entry> index = shelf.index(
+                names.group(),
+                Stream.concat(own.stream(), splits.stream().flatMap(split -> hints.bundlesOf(split.file()).stream()))
+                        .toList());
         List<Found> found = new ArrayList<>();
         for (Split split : splits) {
             int end = index.isEmpty() ? split.firstPiece() : find(split, names, index, found);
