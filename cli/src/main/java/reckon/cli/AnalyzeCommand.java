@@ -35,13 +35,12 @@ final class AnalyzeCommand implements Callable<Integer> {
         JsonNode analysis = cluster.with(
                 ClusterOptions.PATIENCE,
                 client -> client.get(Client.runPath(key) + "/analysis")
-                        .orElseThrow(
-                                () -> new ReckonException(
-                                        ReckonException.Kind.DATA,
-                                        client.get(Client.runPath(key)).isEmpty()
-                                                ? "no run has the key " + key
-                                                : "the leader has no counts of run " + key
-                                                        + ". It keeps those of running runs, and of the last 20 that ended under it.")));
+                        .orElseThrow(() -> new ReckonException(
+                                ReckonException.Kind.DATA,
+                                client.get(Client.runPath(key)).isEmpty()
+                                        ? "no run has the key " + key
+                                        : "no counts of run " + key
+                                                + " were kept. Those of a trial are only in its leader's memory.")));
         printer.print(analysis, () -> analysis.path("text").asString());
         return Main.DONE;
     }

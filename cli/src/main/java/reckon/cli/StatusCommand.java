@@ -27,8 +27,8 @@ final class StatusCommand implements Callable<Integer> {
     private static final int MOST_TROUBLES = 3;
 
     /** The trials that are shown only while they run, by the prefixes of their keys. */
-    private static final Map<String, String> SIDE_RUNS =
-            Map.of(Comparisons.KEY_PREFIX, "(a comparison) ", Trials.QUERY_PREFIX, "(a query) ");
+    private static final Map<String, String> SIDE_RUNS = Map.of(
+            Comparisons.KEY_PREFIX, "(a comparison) ", Trials.QUERY_PREFIX, "(a query) ", Trials.FINDINGS_PREFIX, "");
 
     @Mixin
     ClusterOptions cluster;

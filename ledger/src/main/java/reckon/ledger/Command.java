@@ -168,6 +168,12 @@ public sealed interface Command {
             long nowMillis)
             implements Step {}
 
+    /**
+     * Records the trial that is to hold the rows which a failing run's checks have found. Answered by {@link Reply.Changed}
+     * with that trial, also when it is repeated.
+     */
+    record KeepFindings(String runId, long term, long nowMillis) implements Step {}
+
     /** Forgets a trial that has ended, so that its files can go. */
     record Expire(String runId) implements Command {}
 

@@ -3,14 +3,17 @@ package reckon.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import reckon.plan.Priority;
 import reckon.plan.Project;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
+import reckon.plan.Trials;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
@@ -194,6 +197,18 @@ public record Run(
     /** One that the other keys of its pipeline are likely to match. */
     public String keyPattern() {
         return Project.fullName(profile.project(), AdoptAdvice.patternOf(shortKey()));
+    }
+
+    /** Of the trial that holds the rows which its checks have found, if it has failed for those. */
+    public String keyOfFindings() {
+        return Project.fullName(
+                profile.project(),
+                Trials.FINDINGS_PREFIX
+                        + HexFormat.of()
+                                .toHexDigits(
+                                        UUID.nameUUIDFromBytes(id.getBytes(UTF_8))
+                                                .getLeastSignificantBits(),
+                                        12));
     }
 
     public boolean isTrial() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
+import reckon.plan.Trials;
 import reckon.plan.index.Violation;
 import reckon.plan.published.Publication;
 import reckon.plan.published.Receipt;
@@ -63,6 +64,7 @@ final class RunSteps {
             case Command.Publish publish when isRemaking(run) -> unpublished.remade(run, publish);
             case Command.Publish publish -> publish(run, publish);
             case Command.EndTrial end -> endTrial(run, end);
+            case Command.KeepFindings keep -> keepFindings(run, keep.nowMillis());
             case Command.MakeAgain again -> unpublished.remake(run, again.execution());
         };
     }
@@ -198,6 +200,29 @@ final class RunSteps {
         return new Reply.Changed(book.put(run.in(State.TRIED, new Run.Result(drawn, end.summary(), ""))
                 .with(run.terms().asTrialAt(end.nowMillis(), end.output()))
                 .plus(1, 0)));
+    }
+
+    /** Its output is where its id says, so it records no place. */
+    private Reply keepFindings(Run failing, long nowMillis) {
+        if (failing.state() != State.RUNNING) {
+            return new Refused(Reason.WRONG_STATE, "Run '%s' is %s".formatted(failing.key(), failing.state()));
+        }
+        return new Reply.Changed(book.run(failing.keyOfFindings()).orElseGet(() -> {
+            RunProfile profile = new RunProfile(true, List.of(), List.of(), null)
+                    .in(failing.profile().project());
+            var admit = new Command.Admit(
+                    failing.keyOfFindings(),
+                    failing.digest(),
+                    false,
+                    nowMillis,
+                    0,
+                    new byte[0],
+                    profile,
+                    List.of(),
+                    Terms.NORMAL.asTrialAt(nowMillis, ""));
+            return book.put(
+                    Run.queued(Trials.idOf(book.newRunId(nowMillis)), admit).in(State.TRIED, Run.Result.NONE));
+        }));
     }
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public record RunStatus(
         int yields,
         boolean trial,
         @Nullable String expires,
+        @Nullable String findings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unprotected,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> stale,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> madeStale,
@@ -67,13 +69,16 @@ public record RunStatus(
             double speculativeSeconds,
             @Nullable Long fetchedBytes,
             @Nullable Integer reusedFiles,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> covers) {
-        public static final Figures NONE = new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0L, 0, List.of());
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> covers,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, Long> warningRows) {
+        public static final Figures NONE =
+                new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0L, 0, List.of(), new TreeMap<>());
 
         public Figures {
             fetchedBytes = Objects.requireNonNullElse(fetchedBytes, 0L);
             reusedFiles = Objects.requireNonNullElse(reusedFiles, 0);
             covers = Objects.requireNonNullElse(covers, List.of());
+            warningRows = Objects.requireNonNullElseGet(warningRows, TreeMap::new);
         }
 
         public Figures withSeconds(double newSeconds) {
@@ -91,7 +96,8 @@ public record RunStatus(
                     speculativeSeconds,
                     fetchedBytes,
                     reusedFiles,
-                    covers);
+                    covers,
+                    warningRows);
         }
     }
 }

@@ -110,8 +110,14 @@ record CoordinatorApi(
                 .openTo(TokenRole.SUBMITTER);
         Stream<Route> byName = Stream.of(
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
-                Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
-                Route.get("/v1/runs/*/analysis", request -> analysis(leadership.get(), request.argument())),
+                Route.get(
+                        "/v1/runs/*/detail",
+                        request -> majority.read(runIn(request))
+                                .flatMap(leadership.get().views()::detail)),
+                Route.get(
+                        "/v1/runs/*/analysis",
+                        request -> majority.read(runIn(request))
+                                .flatMap(leadership.get().views()::analysis)),
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
                 Route.slowGet("/v1/runs/*/output", request -> output(request.argument())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
@@ -147,16 +153,12 @@ record CoordinatorApi(
                         leader.publisher().failedPlans()));
     }
 
-    private Optional<ObjectNode> analysis(Leadership leader, String key) {
-        return majority.read(view -> view.run(key))
-                .flatMap(run -> leader.views().scheduler().record(run.id()))
-                .map(record -> record.detail().analysis())
-                .map(analysis ->
-                        ApiJson.MAPPER.<ObjectNode>valueToTree(analysis).put("text", analysis.text()));
-    }
-
-    private Optional<Route.Page> detail(Leadership leader, String key) {
-        return majority.read(view -> view.run(key)).flatMap(leader.views()::detail);
+    /** The key's latest run, or the one that {@code ?id=} names. */
+    private static Function<LedgerView, Optional<Run>> runIn(Request request) {
+        String id = request.query().get("id");
+        return view -> id == null
+                ? view.run(request.argument())
+                : view.runEver(id).filter(run -> run.key().equals(request.argument()));
     }
 
     private RunStatus submit(Leadership leader, Request request) {
@@ -235,9 +237,7 @@ record CoordinatorApi(
     private Optional<RunStatus> run(Leadership leader, Request request) {
         leader.publisher().requireUpToDate();
         String id = request.query().get("id");
-        Function<LedgerView, Optional<Run>> find = view -> id == null
-                ? view.run(request.argument())
-                : view.runEver(id).filter(run -> run.key().equals(request.argument()));
+        Function<LedgerView, Optional<Run>> find = runIn(request);
         // What becomes of one id is final, so a stale view can only be late. A key can pass to another run.
         if (id == null || majority.read(find).isEmpty()) {
             majority.apply(new Command.NoOp());

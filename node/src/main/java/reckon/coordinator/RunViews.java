@@ -6,10 +6,13 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
 import reckon.api.Route;
+import reckon.api.RunDetail;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.RunPlanner;
 import reckon.coordinator.admission.Submission;
@@ -18,7 +21,9 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.member.Majority;
+import reckon.coordinator.running.RunRecord;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.coordinator.running.Timeline;
 import reckon.ledger.Announcement;
 import reckon.ledger.Command;
 import reckon.ledger.Indexes;
@@ -29,6 +34,7 @@ import reckon.ledger.Run;
 import reckon.ledger.Terms;
 import reckon.plan.Json;
 import reckon.plan.Lists;
+import reckon.plan.Plural;
 import reckon.plan.Retention;
 import reckon.plan.Trials;
 import reckon.plan.index.IndexUse;
@@ -51,9 +57,25 @@ record RunViews(
         return detail.filter(page -> page.content().length > LARGE_BYTES).isPresent();
     }
 
-    /** It is never older than the run's last change in the ledger. */
+    /** It is never older than the run's last change in the ledger. Blocks. */
     Optional<Route.Page> detail(Run run) {
-        return details.get(run, () -> scheduler.record(run.id()).map(record -> Route.Page.json(record.detail())));
+        return details.get(run, () -> timelineOf(run, Timeline::detailOf, Timeline::detail));
+    }
+
+    /** Blocks. */
+    Optional<Route.Page> analysis(Run run) {
+        return timelineOf(run, Timeline::analysisOf, Timeline::analysis);
+    }
+
+    private Optional<Route.Page> timelineOf(
+            Run run, Function<RunDetail, byte[]> remembered, Function<Timeline, byte[]> stored) {
+        return scheduler
+                .record(run.id())
+                .map(RunRecord::detail)
+                .map(remembered)
+                .or(() -> Timeline.find(warehouse.records(), run).map(stored))
+                .filter(json -> json.length > 0)
+                .map(json -> new Route.Page("application/json", json));
     }
 
     /** A run is called published only once the ledger has noted that, so that no later leader takes it back. */
@@ -104,6 +126,13 @@ record RunViews(
         boolean isMissing = publisher.missingRuns().contains(run) || damage.isPresent();
         Optional<SchedulerHost.Progress> progress =
                 run.state() == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
+        RunStatus.Figures figures =
+                progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run));
+        Optional<String> findings = state == Run.State.FAILED
+                ? majority.read(view -> view.run(run.keyOfFindings()))
+                        .filter(Run::isTrial)
+                        .map(Run::key)
+                : Optional.empty();
         SortedMap<String, RunStatus.Numbers> series = new TreeMap<>();
         run.result()
                 .drawn()
@@ -147,15 +176,31 @@ record RunViews(
                         .map(ended ->
                                 Instant.ofEpochMilli(ended.expiresAtMillis()).toString())
                         .orElse(null),
+                findings.orElse(null),
                 majority.read(view -> view.publishedBeside(run).indexes().skippedBy(run)),
                 majority.read(view -> view.publishedBeside(run).stale().of(run)),
                 majority.read(view -> view.publishedBeside(run).stale().madeStaleBy(run)),
                 Lists.join(
                         noticeOf(run.isTrial()),
+                        warningsOfChecks(figures, findings),
                         planner.warningsOf(run.key()),
                         unguarded(run),
                         majority.read(view -> RunChecks.lostClaimsOf(run, view).toList())),
-                progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
+                figures);
+    }
+
+    private static List<String> warningsOfChecks(RunStatus.Figures figures, Optional<String> findings) {
+        return Stream.concat(
+                        figures.warningRows().entrySet().stream()
+                                .filter(check -> check.getValue() > 0)
+                                .map(check -> "The check %s found %s. The table of that name has them."
+                                        .formatted(check.getKey(), Plural.of(check.getValue(), "row"))),
+                        findings
+                                .map(
+                                        "The rows that its named checks found are kept for a day: reckon output %s"
+                                                ::formatted)
+                                .stream())
+                .toList();
     }
 
     private static List<String> noticeOf(boolean isTrial) {
@@ -264,6 +309,7 @@ record RunViews(
                 request == null ? "" : request.priority(),
                 0,
                 isTrial,
+                null,
                 null,
                 List.of(),
                 List.of(),

@@ -56,9 +56,12 @@ record Wiring(
                 peers.transport(),
                 seal,
                 warehouseAddress,
+                warehouse.records(),
                 term,
                 publisher,
                 host -> new Decisions(
+                        majority,
+                        term,
                         publisher,
                         scratch,
                         request -> new InputVersions(warehouse.records(), planning.inputOf(request, host))));

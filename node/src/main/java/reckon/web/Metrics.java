@@ -132,6 +132,21 @@ public final class Metrics {
                 "Sent between workers",
                 latest,
                 run -> run.figures().shuffledBytes());
+        runs(
+                "warnings",
+                "Its WARN checks that found rows",
+                latest,
+                run -> run.figures().warningRows().values().stream()
+                        .filter(rows -> rows > 0)
+                        .count());
+        GaugeSnapshot.Builder warned = named("run_warning_rows", "The rows that a WARN check found");
+        latest.forEach(run -> run.figures()
+                .warningRows()
+                .forEach((check, rows) -> warned.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of("key", run.key(), "check", check))
+                        .value(rows)
+                        .build())));
+        all.metricSnapshot(warned.build());
         runs("late", "1 if it is expected to miss its deadline", latest, run -> run.isLate() ? 1 : 0);
     }
 

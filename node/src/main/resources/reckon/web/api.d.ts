@@ -7,6 +7,8 @@ export interface Run {
   yields: number;
   trial: boolean;
   expires?: string;
+  findings?: string;
+  warning_rows?: Record<string, number>;
   progress: number;
   waiting_for: string | null;
   error?: string;
@@ -76,6 +78,7 @@ export interface Comparison {
 export interface Token {
   name: string;
   role: string;
+  project?: string;
   created: string;
   revoked: boolean;
 }

@@ -2,7 +2,7 @@
 
 /** @import { Run, Status } from "./api" */
 import { badge, html, runLink, section, table } from "./dom.js";
-import { byName, bytes, count, seconds, time } from "./format.js";
+import { byName, bytes, count, seconds, some, time } from "./format.js";
 import { cause } from "./team.js";
 
 /** When a run is expected to end, against its deadline. @param {Run} run */
@@ -24,13 +24,25 @@ export const afterlife = (run) =>
     .filter(Boolean)
     .join(". ");
 
+/** @type {Record<string, string>} */
+const TRIALS = { diff: "Comparison", query: "Query", findings: "Rows of failed checks" };
+
+/** Its key's prefix, after that of any project. @param {Run} run */
+const kindOf = (run) => run.key.match(/^(?:[^/]*\/)?(\w+)-/)?.[1] ?? "";
+
 /** @param {Run} run */
-export const isComparison = (run) => run.trial && run.key.startsWith("diff-");
+export const isComparison = (run) => run.trial && kindOf(run) === "diff";
+
+/** The WARN checks that found rows. @param {Run} run */
+function warned(run) {
+  const found = Object.entries(run.warning_rows ?? {}).filter(([, rows]) => rows > 0);
+  return html("span", { class: "late" }, found.map(([name, rows]) => `${name}: ${some(rows, "row")}`).join(", "));
+}
 
 /** What sets a run apart from an ordinary one. @param {Run} run */
 export const terms = (run) =>
   [
-    isComparison(run) ? "Comparison" : run.trial && "Trial: its numbers are not real",
+    run.trial && (TRIALS[kindOf(run)] ?? "Trial: its numbers are not real"),
     run.priority !== "normal" && `${run.priority} priority`,
   ]
     .filter(Boolean)
@@ -84,6 +96,7 @@ export const lists = {
           Submitted: (run) => time(run.submitted),
           Time: (run) => seconds(run.seconds),
           "Expected finish": outlook,
+          Warnings: warned,
           "Waiting for, or cause": (run) => cause(run) ?? run.waiting_for ?? afterlife(run),
         }),
       ),

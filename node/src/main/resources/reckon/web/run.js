@@ -93,8 +93,7 @@ function edges({ analysis }) {
 /** @type {(run: Run, detail: Detail | undefined, width: number, asked: (HTMLElement | string)[]) => (HTMLElement | string)[]} */
 export function runView(run, detail, width, asked) {
   const head = [summary(run), checks(run), ...asked];
-  if (!detail)
-    return [...head, faint("A leader has the timelines of running runs, and of the last 20 that ended under it.")];
+  if (!detail) return [...head, faint("No timeline was kept of this run.")];
   const operators = detail.plan.operators.map((line, index) => ({ ...line, ran: detail.analysis?.operators[index] }));
   return [
     ...head,

@@ -5,15 +5,18 @@ import { badge, facts, faint, html, runLink, section, table } from "./dom.js";
 import { bytes, count, some, time } from "./format.js";
 
 const REPORT =
-  /The check at line (\d+) found (\d+) rows?(?::|, such as) (.*?)(?=\. The (?:check at line \d+ found|later checks)|$)/gs;
+  /The check (?:(\w+) )?at line (\d+) found (\d+) rows?(?::|, such as) (.*?)(?=\. The (?:check (?:\w+ )?at line \d+ found|later checks)|$)/gs;
 const MOST_UNFOLDED = 12;
 const COUNTS = /\d+ checks found rows: ([^.]*)/;
 
 /** A long error is cut, but it begins with the counts of all checks. @param {Run} run */
 export function failingChecks({ error = "" }) {
-  const reports = [...error.matchAll(REPORT)].map(([, line, rows, examples]) => ({ line, rows, examples }));
-  const counted = [...(error.match(COUNTS)?.[1] ?? "").matchAll(/(\d+) at line (\d+)/g)];
-  return [...reports, ...counted.slice(reports.length).map(([, rows, line]) => ({ line, rows, examples: "" }))];
+  const reports = [...error.matchAll(REPORT)].map(([, name, line, rows, examples]) => ({ name, line, rows, examples }));
+  const counted = [...(error.match(COUNTS)?.[1] ?? "").matchAll(/(\d+) (?:in (\w+) )?at line (\d+)/g)];
+  return [
+    ...reports,
+    ...counted.slice(reports.length).map(([, rows, name, line]) => ({ name, line, rows, examples: "" })),
+  ];
 }
 
 /** The error, with its checks only counted. @param {Run} run */
@@ -31,10 +34,12 @@ export function checks(run) {
   return section(
     "Failing checks",
     table(failing, {
+      Check: ({ name }) => name ?? "",
       Line: ({ line }) => line,
       Rows: ({ rows }) => count(Number(rows)),
       "Such as": ({ examples }) => html("code", {}, examples),
     }),
+    run.findings ? html("p", {}, "The rows of the named ones are kept in ", runLink(run.findings)) : "",
   );
 }
 
@@ -148,9 +153,10 @@ export const tokens = (listing, shown) =>
     "Named tokens",
     typeof listing === "string"
       ? faint(listing)
-      : table(listing?.tokens.filter(({ name, role }) => shown(`${name} ${role}`)) ?? [], {
+      : table(listing?.tokens.filter(({ name, role, project = "" }) => shown(`${name} ${role} ${project}`)) ?? [], {
           Name: ({ name }) => name,
           Role: ({ role }) => role,
+          Project: ({ project }) => project ?? "",
           Created: ({ created }) => time(created),
           State: ({ revoked }) => badge(revoked ? "revoked" : "valid"),
         }),

@@ -15,6 +15,9 @@ public final class Trials {
     /** Begins the key of the trial that answers a query. */
     public static final String QUERY_PREFIX = "query-";
 
+    /** Begins the key of the trial that holds the rows of a run's failed checks. */
+    public static final String FINDINGS_PREFIX = "findings-";
+
     /** From its end. */
     public static final Duration KEPT_FOR = Duration.ofDays(1);
 

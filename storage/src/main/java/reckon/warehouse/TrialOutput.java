@@ -52,6 +52,9 @@ public sealed interface TrialOutput {
     /** Shows all of the tables at once, unless an earlier call has. Returns their location. */
     String show(List<OutputFile> staged);
 
+    /** As {@link #show}, for files in another run's staging, which may go afterwards. */
+    String showCopiesOf(List<OutputFile> staged);
+
     Optional<Found> find();
 
     String location();
@@ -107,6 +110,16 @@ public sealed interface TrialOutput {
         }
 
         @Override
+        public String showCopiesOf(List<OutputFile> staged) {
+            return show(Requests.forEach(staged, file -> {
+                S3Address copy = folder.resolve(Names.ofTable(file.table()))
+                        .resolve(Trials.LABEL + "-" + ClaimFiles.nameOf(file));
+                store.copy(S3Address.parse(file.location()), copy);
+                return file.at(copy.toString());
+            }));
+        }
+
+        @Override
         public Optional<Found> find() {
             S3Address manifest = folder.resolve(MANIFEST);
             return new LockedObjects(store)
@@ -144,6 +157,23 @@ public sealed interface TrialOutput {
             } catch (IOException e) {
                 throw ReckonException.of("lay out the tables of trial " + runId, e);
             }
+        }
+
+        @Override
+        public String showCopiesOf(List<OutputFile> staged) {
+            try {
+                Path own = layout.staging(runId);
+                disk.createFolders(own);
+                for (OutputFile file : staged) {
+                    Path link = own.resolve(ClaimFiles.nameOf(file));
+                    if (!Files.exists(link)) {
+                        disk.link(link, Path.of(file.location()));
+                    }
+                }
+            } catch (IOException e) {
+                throw ReckonException.of("lay out the tables of trial " + runId, e);
+            }
+            return show(staged);
         }
 
         private void fill(Path draft, List<OutputFile> files) throws IOException {

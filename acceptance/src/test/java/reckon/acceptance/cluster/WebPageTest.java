@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.faults.Wait;
 import reckon.api.ApiServer;
 import reckon.api.Route;
 import reckon.client.Client;
@@ -118,7 +119,7 @@ class WebPageTest {
                     .json()
                     .path("token")
                     .asString();
-            cluster.run("checked", sql.formatted("x") + "FROM t;\nFROM range(3);")
+            cluster.run("checked", sql.formatted("x") + "FROM t;\nCREATE CHECK three AS FROM range(3);")
                     .expect(1);
             cluster.run(KEY, sql.formatted("old"), "--priority", "high").expect(0);
             String trial = cluster.run(KEY, sql.formatted("<b>new"), "--dry-run", "--replaces", KEY)
@@ -131,7 +132,11 @@ class WebPageTest {
             assertThat(render(address, reader, "runs"))
                     .contains("high priority", "Trial: its numbers are not real", "Comparison", "2 checks found rows");
             assertThat(render(address, reader, "run/checked"))
-                    .contains("Failing checks", "<td>2</td><td>1</td>", "<td>3</td><td>3</td>");
+                    .contains(
+                            "Failing checks",
+                            "<td>2</td><td>1</td>",
+                            "<td>three</td><td>3</td><td>3</td>",
+                            "#run/findings-");
             assertThat(render(address, reader, "run/" + trial))
                     .contains(
                             "differs from", "<td>+1</td><td>&lt;b&gt;new</td>", "<td>-1</td><td>old</td>", "without no")
@@ -141,6 +146,39 @@ class WebPageTest {
                             "<dd>cluster</dd>",
                             "CREATE TABLE t")
                     .doesNotContain("<b>", "cannot speak");
+            cluster.call("project", "create", "acme", "--input-root", cluster.input())
+                    .expect(0);
+            String night = cluster.run("acme/night", "CREATE CHECK held WARN AS FROM range(2)")
+                    .expect(0)
+                    .json()
+                    .path("run_id")
+                    .asString();
+            String tenant = cluster.call("token", "create", "tenant", "--role", "reader", "--project", "acme")
+                    .expect(0)
+                    .json()
+                    .path("token")
+                    .asString();
+            assertThat(render(address, tenant, "runs"))
+                    .contains("acme/night", "held: 2 rows")
+                    .doesNotContain("checked", "cannot speak");
+            assertThat(get(cluster.coordinator(true), "/metrics", tenant).body())
+                    .contains(
+                            "reckon_run_warnings{key=\"acme/night\"} 1",
+                            "reckon_run_warning_rows{check=\"held\",key=\"acme/night\"} 2");
+            String analysis =
+                    cluster.call("explain", "--analyze", "acme/night").expect(0).out();
+
+            Path timeline = cluster.warehouse().resolve(".reckon/timeline-" + night + ".bin");
+            Wait.until("the timeline is stored", () -> Files.exists(timeline));
+            cluster.close();
+            cluster.start();
+            assertThat(cluster.call("explain", "--analyze", "acme/night")
+                            .expect(0)
+                            .out())
+                    .isEqualTo(analysis);
+            assertThat(render(address, tenant, "run/acme%2Fnight"))
+                    .contains("The check held found 2 rows", "Stages", "on 1 worker")
+                    .doesNotContain("No timeline");
             assertThat(render(address, reader, "tokens")).contains("needs the role operator");
             assertThat(render(
                             address,

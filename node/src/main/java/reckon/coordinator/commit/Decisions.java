@@ -8,15 +8,20 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
 import reckon.commit.Finished;
 import reckon.commit.Request;
+import reckon.coordinator.member.Majority;
 import reckon.coordinator.records.ActiveRun;
 import reckon.coordinator.records.EarlyRecords;
 import reckon.coordinator.records.InputVersions;
+import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.Reply;
+import reckon.ledger.Run;
 import reckon.plan.Json;
 import reckon.plan.Scanned;
 import reckon.plan.StagePlan;
@@ -24,9 +29,14 @@ import reckon.plan.TaskReport;
 import reckon.schedule.RunFigures;
 import reckon.task.TableFiles;
 import reckon.warehouse.Staging;
+import reckon.warehouse.TrialOutput;
 
 /** Puts what the scheduler has to say of a run into the terms of the commit's state machine. Nothing here blocks its caller. */
 public final class Decisions {
+    private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
+
+    private final Majority majority;
+    private final long term;
     private final CommitHost host;
 
     private final FailedPlans failedPlans;
@@ -35,7 +45,14 @@ public final class Decisions {
     private final EarlyRecords early = new EarlyRecords();
     private final HeldCommits held = new HeldCommits(System::currentTimeMillis, Duration.ofSeconds(1));
 
-    public Decisions(Publisher publisher, Path scratch, Function<PipelineRequest, InputVersions> versions) {
+    public Decisions(
+            Majority majority,
+            long term,
+            Publisher publisher,
+            Path scratch,
+            Function<PipelineRequest, InputVersions> versions) {
+        this.majority = majority;
+        this.term = term;
         host = publisher.host();
         failedPlans = publisher.failedPlans();
         this.versions = versions;
@@ -71,13 +88,47 @@ public final class Decisions {
                                 .flatMap(report -> report.drawn().stream())
                                 .map(drawn -> drawn.in(active.run().profile().project()))
                                 .toList(),
-                        Json.TEXT.writeValueAsString(active.figures(work)),
+                        Json.TEXT.writeValueAsString(active.figures(work, reports)),
                         errand(active, () -> filesOf(active, reports)),
                         errand(
                                 active,
                                 () -> Optional.ofNullable(
                                         versions.apply(active.plan().request()).keep(active, reports, early)))),
                 now));
+    }
+
+    /**
+     * Gives the files to a trial of their own, since the staging of a failed run is deleted. So is that of a trial which the ledger
+     * does not know, so the ledger comes first.
+     *
+     * @param then runs on any thread, whether or not they could be kept
+     */
+    public void keepFindings(ActiveRun active, List<TaskReport> reports, Runnable then) {
+        insist(new Command.KeepFindings(active.run().id(), term, System.currentTimeMillis()), reply -> {
+            var _ = Parallel.start("findings", () -> {
+                        if (reply instanceof Reply.Changed(Run trial)) {
+                            TrialOutput output = TrialOutput.of(active.warehouse(), trial.id());
+                            output.keep(
+                                    TrialOutput.ACCOUNT,
+                                    InputVersions.accountOf(active.run(), active.plan(), reports)
+                                            .encode());
+                            var _ = output.showCopiesOf(filesOf(active, reports));
+                        }
+                        return reply;
+                    })
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                if (failure != null && reply instanceof Reply.Changed(Run trial)) {
+                                    LOG.warn(
+                                            "The rows of the checks of run {} could not be kept",
+                                            active.run().key(),
+                                            failure);
+                                    majority.apply(new Command.Expire(trial.id()));
+                                }
+                            },
+                            Thread::startVirtualThread)
+                    .whenComplete((_, _) -> then.run());
+        });
     }
 
     /** What holds up the run's commit. */

@@ -26,7 +26,7 @@ import reckon.warehouse.Warehouse;
 public record ProjectApi(Majority majority, String warehouseAddress, Supplier<Publisher> publisher) {
     private static final int MOST_ROOTS = 100;
 
-    private record Wish(List<String> inputRoots) {
+    record Wish(List<String> inputRoots) {
         Wish {
             inputRoots = Objects.requireNonNullElse(inputRoots, List.of());
         }

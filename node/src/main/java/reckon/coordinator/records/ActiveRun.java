@@ -1,5 +1,8 @@
 package reckon.coordinator.records;
 
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import reckon.api.RunStatus;
 import reckon.input.delivery.PinnedCopies;
 import reckon.ledger.Execution;
@@ -8,9 +11,11 @@ import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.schedule.RunFigures;
+import reckon.sql.script.Script;
 
 /** One execution of a run, with its decoded plan. */
 public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehouse) {
@@ -44,7 +49,19 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 stages.tables());
     }
 
+    /** Of a run that has not ended well. */
     public RunStatus.Figures figures(RunFigures work) {
+        return figures(work, new TreeMap<>());
+    }
+
+    /** @param reports of all its tasks */
+    public RunStatus.Figures figures(RunFigures work, List<TaskReport> reports) {
+        SortedMap<String, Long> rows = plan.rowsOfTables(reports);
+        rows.keySet().retainAll(Script.namedChecks(plan.request().sql(), true));
+        return figures(work, rows);
+    }
+
+    private RunStatus.Figures figures(RunFigures work, SortedMap<String, Long> warningRows) {
         return new RunStatus.Figures(
                 (System.currentTimeMillis() - run.admittedAtMillis()) / 1000.0,
                 InputRecord.countOf(plan.stages().sources()),
@@ -59,6 +76,7 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 work.speculativeSeconds(),
                 work.fetchedBytes(),
                 work.reusedFiles(),
-                plan.covers());
+                plan.covers(),
+                warningRows);
     }
 }

@@ -3,6 +3,7 @@ package reckon.coordinator.records;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
@@ -11,6 +12,8 @@ import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
 import reckon.plan.StoredFormat;
+import reckon.plan.TaskReport;
+import reckon.plan.index.Claims;
 import reckon.planner.explain.Explanation;
 import reckon.planner.revise.Revisable;
 import reckon.schedule.direct.Inquest;
@@ -60,6 +63,18 @@ public record AdmittedPlan(
                         .flatMap(Optional::stream)
                         .distinct()
                         .toList();
+    }
+
+    /** By the name of each table that these stages write, without those of claims. */
+    SortedMap<String, Long> rowsOfTables(List<TaskReport> reports) {
+        SortedMap<String, Long> rows = new TreeMap<>();
+        stages.tables().stream()
+                .filter(table -> !Claims.isTable(table.name()))
+                .forEach(table -> rows.put(table.name(), 0L));
+        reports.stream()
+                .flatMap(report -> report.files().stream())
+                .forEach(file -> rows.computeIfPresent(file.table(), (_, sum) -> sum + file.rows()));
+        return rows;
     }
 
     public byte[] encode() {

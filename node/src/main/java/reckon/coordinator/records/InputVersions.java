@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -70,11 +69,7 @@ public record InputVersions(Records records, InputFiles input) {
 
     public static RunAccount accountOf(Run run, AdmittedPlan plan, List<TaskReport> reports) {
         PipelineRequest request = plan.request();
-        SortedMap<String, Long> rows = new TreeMap<>();
-        run.profile().tables().forEach(table -> rows.put(table, 0L));
-        reports.stream()
-                .flatMap(report -> report.files().stream())
-                .forEach(file -> rows.computeIfPresent(file.table(), (_, sum) -> sum + file.rows()));
+
         return new RunAccount(
                 Release.VERSION,
                 Objects.requireNonNullElse(run.terms().submitter(), Caller.CLUSTER.name()),
@@ -82,7 +77,7 @@ public record InputVersions(Records records, InputFiles input) {
                 request.sql(),
                 request.variables(),
                 request.overrides(),
-                rows,
+                plan.rowsOfTables(reports),
                 plan.runsRead(),
                 plan.formulas());
     }

@@ -10,6 +10,7 @@ import reckon.coordinator.commit.Decisions;
 import reckon.coordinator.records.ActiveRun;
 import reckon.coordinator.records.AdmittedPlan;
 import reckon.input.Parallel;
+import reckon.plan.Lists;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
@@ -19,6 +20,8 @@ import reckon.schedule.Scheduler;
 import reckon.schedule.StoredWork;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
+import reckon.sql.bind.Checks;
+import reckon.sql.script.Script;
 
 /** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
 final class LiveRun implements HostedRun {
@@ -104,8 +107,15 @@ final class LiveRun implements HostedRun {
         var _ = Parallel.start(
                         "inquest",
                         () -> Optional.of(plan.revised(
-                                        ChecksAlone.plan(
-                                                plan.revisable(), plan.stages().sources(), inquest.trying()),
+                                        inquest.keepsRows()
+                                                ? ChecksAlone.planRowsOf(
+                                                        checksIn(inquest.error()),
+                                                        plan.revisable(),
+                                                        plan.stages().sources())
+                                                : ChecksAlone.plan(
+                                                        plan.revisable(),
+                                                        plan.stages().sources(),
+                                                        inquest.trying()),
                                         inquest)
                                 .encode()))
                 .exceptionally(failure -> {
@@ -116,6 +126,21 @@ final class LiveRun implements HostedRun {
                     return Optional.empty();
                 })
                 .thenAccept(next -> schedulersThread.execute(() -> then.accept(next)));
+    }
+
+    @Override
+    public boolean hasRowsToKeep(String error) {
+        return !checksIn(error).isEmpty();
+    }
+
+    private List<String> checksIn(String error) {
+        return Lists.filter(
+                Script.namedChecks(active.plan().request().sql(), false), name -> Checks.names(error, name));
+    }
+
+    @Override
+    public void keepRows(List<TaskReport> reports, Runnable then) {
+        decisions.keepFindings(active, reports, () -> schedulersThread.execute(then));
     }
 
     @Override

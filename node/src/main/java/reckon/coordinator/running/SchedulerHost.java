@@ -28,6 +28,7 @@ import reckon.coordinator.records.AdmittedPlan;
 import reckon.coordinator.records.DecodedPlans;
 import reckon.gate.GateMessage;
 import reckon.gate.KeptOutWorkers;
+import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
@@ -45,6 +46,7 @@ import reckon.schedule.Scheduler;
 import reckon.schedule.WorkerView;
 import reckon.schedule.direct.Director;
 import reckon.schedule.direct.Host;
+import reckon.warehouse.Records;
 
 /**
  * Gives one term's {@link Director} and scheduler their thread and clock. It decides nothing. The
@@ -75,6 +77,7 @@ public final class SchedulerHost implements AutoCloseable {
     private final Transport transport;
     private final Seal seal;
     private final String warehouseAddress;
+    private final Records records;
     private final Decisions decisions;
     private final Publisher publisher;
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
@@ -87,6 +90,7 @@ public final class SchedulerHost implements AutoCloseable {
             Transport transport,
             Seal seal,
             String warehouseAddress,
+            Records records,
             long term,
             Publisher publisher,
             Function<SchedulerHost, Decisions> decisions) {
@@ -94,6 +98,7 @@ public final class SchedulerHost implements AutoCloseable {
         this.transport = transport;
         this.seal = seal;
         this.warehouseAddress = warehouseAddress;
+        this.records = records;
         this.publisher = publisher;
         measuring = new Measuring(majority, this::workers, this::now);
         this.decisions = decisions.apply(this);
@@ -204,6 +209,23 @@ public final class SchedulerHost implements AutoCloseable {
                                 view,
                                 run.figures(view.figures()),
                                 run.plan().explanation().seconds())));
+    }
+
+    /** No run waits for it, or fails without it. */
+    private void keepTimeline(String runId, RunRecord record) {
+        if (majority.read(view -> view.runEver(runId))
+                        .filter(Timeline::isKeptOf)
+                        .isPresent()
+                && publisher.isInStep()) {
+            var _ = Parallel.start("timeline", () -> {
+                        Timeline.keep(records, runId, record.detail());
+                        return runId;
+                    })
+                    .exceptionally(failure -> {
+                        LOG.info("The timeline of run {} was not stored: {}", runId, failure.toString());
+                        return runId;
+                    });
+        }
     }
 
     private Optional<RunRecord> recordNow(String runId) {
@@ -322,7 +344,10 @@ public final class SchedulerHost implements AutoCloseable {
         @Override
         public void ending(LiveRun run) {
             String runId = run.active().run().id();
-            recordNow(runId).ifPresent(record -> ended.put(runId, record));
+            recordNow(runId).ifPresent(record -> {
+                ended.put(runId, record);
+                keepTimeline(runId, record);
+            });
             if (ended.size() > RECORDS_KEPT) {
                 ended.pollFirstEntry();
             }

@@ -2,6 +2,7 @@ package reckon.planner.revise;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
@@ -17,11 +18,34 @@ public final class ChecksAlone {
 
     /** @param sources those of the run's first plan */
     public static Revisable.Plan plan(Revisable run, List<Source> sources, int checks) {
+        return plan(run, sources, whole -> only(whole, checks));
+    }
+
+    /** Writes the rows of these named checks as tables, and fails on none. */
+    public static Revisable.Plan planRowsOf(List<String> names, Revisable run, List<Source> sources) {
+        return plan(
+                run,
+                sources,
+                whole -> new Pipeline(
+                        whole.sources(),
+                        Lists.map(
+                                whole.steps(),
+                                step -> new Step(
+                                        step.name(),
+                                        names.contains(step.name()) ? Role.OUTPUT : Role.VIEW,
+                                        step.body(),
+                                        step.line())),
+                        whole.nextColumnId(),
+                        List.of(),
+                        whole.claimed()));
+    }
+
+    private static Revisable.Plan plan(Revisable run, List<Source> sources, UnaryOperator<Pipeline> part) {
         Basis basis = Basis.unpack(run.basis(), sources);
         Basis.Premises premises = basis.placing();
         return new Revisable.Plan(
                 Planner.plan(
-                        only(basis.pipeline(), checks),
+                        part.apply(basis.pipeline()),
                         basis.knowing(premises.counts()),
                         premises.options().allowingGaps()),
                 new Revisable(run.basis(), true, run.checks(), run.cluster(), run.revisions()));

@@ -45,6 +45,16 @@ public interface HostedRun {
     /** Answers with the encoded plan of the checks that the inquest tries next, or with none if it cannot be made. */
     void planChecks(Inquest inquest, Consumer<Optional<byte[]>> then);
 
+    /** Whether the error says that a named check has found rows. */
+    default boolean hasRowsToKeep(String error) {
+        return false;
+    }
+
+    /** Keeps the files of a plan that {@link Inquest#keepsRows}, if it can, and then answers. */
+    default void keepRows(List<TaskReport> reports, Runnable then) {
+        then.run();
+    }
+
     /** As {@link Effects#scanned}. */
     void scanned(List<TaskReport> reports);
 

@@ -12,8 +12,9 @@ import reckon.plan.ReckonException;
  * @param sound so many are known to end without another error
  * @param broken so many are known not to; one more than all at first
  * @param report what the sound ones have found, or empty
+ * @param keepsRows whether the search is over, and the present plan writes the rows that named checks have found
  */
-public record Inquest(String cause, int checks, int trying, int sound, int broken, String report) {
+public record Inquest(String cause, int checks, int trying, int sound, int broken, String report, boolean keepsRows) {
     /**
      * It is over at once if there is nothing to look for.
      *
@@ -21,7 +22,7 @@ public record Inquest(String cause, int checks, int trying, int sound, int broke
      */
     public static Inquest into(String cause, boolean isReport, int checks) {
         int open = isReport ? 0 : checks;
-        return new Inquest(cause, open, open, 0, open + 1, "");
+        return new Inquest(cause, open, open, 0, open + 1, "", false);
     }
 
     /**
@@ -29,10 +30,17 @@ public record Inquest(String cause, int checks, int trying, int sound, int broke
      * @param isReport whether that is the checks' own report
      */
     public Inquest after(String error, boolean isReport) {
+        if (keepsRows) {
+            return this;
+        }
         boolean isSound = error.isEmpty() || isReport;
         int most = isSound ? trying : sound;
         int least = isSound ? broken : trying;
-        return new Inquest(cause, checks, (most + least) / 2, most, least, isSound ? error : report);
+        return new Inquest(cause, checks, (most + least) / 2, most, least, isSound ? error : report, false);
+    }
+
+    Inquest keepingRows() {
+        return new Inquest(cause, checks, trying, sound, broken, report, true);
     }
 
     boolean isOver() {

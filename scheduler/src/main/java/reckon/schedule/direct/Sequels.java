@@ -74,7 +74,17 @@ final class Sequels<R extends HostedRun> implements Effects {
                     .hosted
                     .inquest()
                     .ifPresentOrElse(
-                            inquest -> pursue(execution, inquest.after("", false)),
+                            inquest -> {
+                                if (inquest.keepsRows()) {
+                                    execution.hosted.keepRows(
+                                            reports,
+                                            () -> executions
+                                                    .going(runId, number)
+                                                    .ifPresent(_ -> pursue(execution, inquest)));
+                                } else {
+                                    pursue(execution, inquest.after("", false));
+                                }
+                            },
                             () -> execution.hosted.commit(reports, figures));
         });
     }
@@ -101,12 +111,13 @@ final class Sequels<R extends HostedRun> implements Effects {
     private void pursue(Started<R> execution, Inquest inquest) {
         String runId = execution.run.id();
         Runnable fail = () -> executions.failWith(runId, execution.number, inquest.failure());
-        if (inquest.isOver() || execution.run.state().isCommitted()) {
+        boolean mayKeepRows = !inquest.keepsRows() && execution.hosted.hasRowsToKeep(inquest.error());
+        if ((inquest.isOver() && !mayKeepRows) || execution.run.state().isCommitted()) {
             fail.run();
             return;
         }
         execution.review = null;
-        execution.hosted.planChecks(inquest, plan -> {
+        execution.hosted.planChecks(inquest.isOver() ? inquest.keepingRows() : inquest, plan -> {
             if (executions.going(runId, execution.number).isPresent()) {
                 plan.ifPresentOrElse(next -> log(new Command.Revise(runId, term, execution.number, next)), fail);
             }

@@ -38,16 +38,17 @@ public final class Checks {
     public Definition report(Definition check, boolean callsError) {
         String advice = callsError ? ". To fail only where error() is reached, select nothing but that call" : "";
         int number = reports.size() + 1;
+        String label = (check.isNamedCheck() ? check.name() + " " : "") + "at line " + check.line();
         Fragment query = onLine(check.line(), """
-                SELECT %d AS "check number", concat(count(*), ' at line %d') AS "check count", \
-                concat('The check at line %d found ', count(*), \
+                SELECT %d AS "check number", concat(count(*), ' %s') AS "check count", \
+                concat('The check %s found ', count(*), \
                 CASE WHEN count(*) = 1 THEN ' row: ' ELSE ' rows, such as ' END, min("found row"), \
                 CASE WHEN min("found row") < max("found row") THEN ' and ' || max("found row") END, '%s') AS "check report" \
                 FROM (SELECT left(CAST(struct_pack(*COLUMNS(*)) AS VARCHAR), %d) AS "found row" FROM (%s)) \
                 HAVING count(*) > 0""".formatted(
                         number,
-                        check.line(),
-                        check.line(),
+                        (check.isNamedCheck() ? "in " : "") + label,
+                        label,
                         advice,
                         SHOWN_CHARACTERS,
                         check.body().text()));
@@ -86,6 +87,11 @@ public final class Checks {
                 .filter(text -> text.startsWith(RAISED + MARK))
                 .map(text ->
                         new ReckonException(ReckonException.Kind.FINDINGS, text.substring((RAISED + MARK).length())));
+    }
+
+    /** Whether the checks' report says that the one of this name has found rows. */
+    public static boolean names(String report, String check) {
+        return report.contains("The check " + check + " at line ") || report.contains(" in " + check + " at line ");
     }
 
     private static Fragment onLine(int line, String query) {

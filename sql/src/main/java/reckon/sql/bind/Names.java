@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 public final class Names {
     private final Steps steps;
     private final Set<String> mentioned;
+    private final Set<String> checks = new HashSet<>();
     private final Map<String, Definition> last = new HashMap<>();
     private final Map<String, Definition> current = new HashMap<>();
     private final Map<String, String> readingViews = new HashMap<>();
@@ -29,6 +30,9 @@ public final class Names {
         this.steps = steps;
         this.mentioned = new HashSet<>(Definition.mentionedIn(definitions));
         for (Definition definition : definitions) {
+            if (definition.isNamedCheck()) {
+                checks.add(definition.key());
+            }
             if (definition.isTableOrView() && last.put(definition.key(), definition) == null) {
                 steps.claim(definition.name());
             }
@@ -85,6 +89,11 @@ public final class Names {
 
     public boolean mayBeRead(Definition definition) {
         return definition.isTableOrView() && mentioned.contains(definition.key());
+    }
+
+    /** The rows of a named check may become a table, which has no place for the keys of an order. */
+    public boolean isReadInOrder(Definition definition) {
+        return mayBeRead(definition) && !checks.contains(definition.key());
     }
 
     public String step(Definition definition) {

@@ -143,7 +143,7 @@ final class StatementSteps {
     private Steps.Shared add(Definition definition, JsonNode plan, Relation rows, boolean verify) {
         String name = names.step(definition);
         Role role = names.role(definition);
-        boolean keepsOrder = names.mayBeRead(definition) || (role != Role.CHECK && ErrorCalls.anyIn(plan));
+        boolean keepsOrder = names.isReadInOrder(definition) || (role != Role.CHECK && ErrorCalls.anyIn(plan));
         Relation named = named(keepsOrder ? rows : rows.unordered(), Nodes.list(plan, "expressions"));
         // A table has exactly its columns, so an order on others needs a step before it.
         boolean hidesOrder = role != Role.VIEW && hasOwnSortKeys(named);

@@ -32,6 +32,15 @@ public record Definition(Kind kind, String name, List<String> columns, boolean r
         return new Definition(Kind.CHECK, "check at line " + query.line(), List.of(), false, query, query.line());
     }
 
+    /** The names that Reckon gives to other checks have spaces. */
+    static boolean isNameOfACheck(String text) {
+        return text.matches("\\w{1,100}");
+    }
+
+    public boolean isNamedCheck() {
+        return kind == Kind.CHECK && isNameOfACheck(name);
+    }
+
     /** Includes the key of everything that these statements read. */
     public static Set<String> mentionedIn(List<Definition> definitions) {
         return definitions.stream()

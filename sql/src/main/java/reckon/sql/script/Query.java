@@ -56,7 +56,7 @@ public final class Query {
             boolean isLast = i == statements.size() - 1;
             boolean fits = switch (statement.kind()) {
                 case VIEW, TEMP_TABLE, MACRO -> !isLast;
-                case CHECK -> isLast;
+                case CHECK -> isLast && !statement.isNamedCheck();
                 case TABLE, INDEX -> false;
             };
             if (!fits) {

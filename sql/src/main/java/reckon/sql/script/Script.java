@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -26,7 +27,7 @@ public final class Script {
     private static final Pattern FOLDER_NAME = Pattern.compile("[\\p{L}\\p{N}_]([\\p{L}\\p{N}_ .-]*[\\p{L}\\p{N}_])?");
     private static final int FOLDER_NAME_BYTES = 128;
     private static final String STATEMENTS =
-            "a pipeline has only CREATE VIEW, CREATE [TEMP] TABLE ... AS, CREATE MACRO, CREATE UNIQUE INDEX and SELECT";
+            "a pipeline has only CREATE VIEW, CREATE [TEMP] TABLE ... AS, CREATE MACRO, CREATE UNIQUE INDEX, CREATE CHECK and SELECT";
     private static final String INDEX_FORM =
             "an index has the form CREATE UNIQUE INDEX name ON table (column, ...); compute any formula in the table";
     private static final Pattern INDEX_NAME = Pattern.compile("\\w{1,100}");
@@ -38,20 +39,20 @@ public final class Script {
         this.statement = statement;
     }
 
+    /** A named check is a table of its rows, and unless it only warns, also a check that reads that table. */
     public static List<Definition> parse(String text) {
-        if (text.length() > Limits.CHARACTERS) {
-            throw new Refusal("the pipeline has " + text.length() + " characters; the limit is " + Limits.CHARACTERS);
-        }
-        Fragment file = new Fragment(text, Lexer.tokens(text));
         List<Definition> definitions = new ArrayList<>();
-        int start = 0;
-        for (int end = 0; end <= file.size(); end++) {
-            if (end == file.size() || file.at(end).is(";")) {
-                if (start < end) {
-                    definitions.add(new Script(file.slice(start, end)).read());
-                }
-                start = end + 1;
+        Set<String> checks = new HashSet<>();
+        for (Fragment statement : statementsOf(text)) {
+            Script script = new Script(statement);
+            List<Definition> own = script.isNamedCheck() ? script.namedCheck() : List.of(script.read());
+            Definition first = own.getFirst();
+            if (script.isNamedCheck()) {
+                checks.add(first.key());
+            } else if (first.replaces() && first.isTableOrView() && checks.contains(first.key())) {
+                throw new Refusal(first.line(), first.name() + " is a check, so it cannot be replaced");
             }
+            definitions.addAll(own);
         }
         if (definitions.size() > Limits.STATEMENTS) {
             throw new Refusal(
@@ -60,6 +61,35 @@ public final class Script {
         Lists.filter(definitions, each -> each.kind() == Definition.Kind.INDEX)
                 .forEach(index -> checkIndex(index, definitions));
         return definitions;
+    }
+
+    /** The names of the checks that only warn, or of those that fail the run. */
+    public static List<String> namedChecks(String text, boolean warning) {
+        return statementsOf(text).stream()
+                .map(Script::new)
+                .filter(Script::isNamedCheck)
+                .map(script -> script.namedCheck().getFirst())
+                .filter(rows -> (rows.kind() == Definition.Kind.TABLE) == warning)
+                .map(Definition::name)
+                .toList();
+    }
+
+    private static List<Fragment> statementsOf(String text) {
+        if (text.length() > Limits.CHARACTERS) {
+            throw new Refusal("the pipeline has " + text.length() + " characters; the limit is " + Limits.CHARACTERS);
+        }
+        Fragment file = new Fragment(text, Lexer.tokens(text));
+        List<Fragment> statements = new ArrayList<>();
+        int start = 0;
+        for (int end = 0; end <= file.size(); end++) {
+            if (end == file.size() || file.at(end).is(";")) {
+                if (start < end) {
+                    statements.add(file.slice(start, end));
+                }
+                start = end + 1;
+            }
+        }
+        return statements;
     }
 
     private static void checkIndex(Definition index, List<Definition> all) {
@@ -111,6 +141,45 @@ public final class Script {
             throw new Refusal(line, "expected a query after AS");
         }
         return new Definition(kind, name, columns, replaces, statement.slice(next, statement.size()), line);
+    }
+
+    private boolean isNamedCheck() {
+        return statement.at(0).is("create") && statement.at(1).is("check");
+    }
+
+    private List<Definition> namedCheck() {
+        checkBrackets();
+        int line = statement.line();
+        Token name = statement.at(2);
+        next = 3;
+        boolean warns = accept("warn");
+        if (name.name().isEmpty()
+                || !Definition.isNameOfACheck(name.text())
+                || !accept("as")
+                || next >= statement.size()) {
+            throw new Refusal(
+                    line,
+                    "a named check has the form CREATE CHECK name [WARN] AS SELECT ..., with up to 100 letters, digits and _ in its name");
+        }
+        Definition rows = new Definition(
+                warns ? Definition.Kind.TABLE : Definition.Kind.TEMP_TABLE,
+                name.text(),
+                List.of(),
+                false,
+                statement.slice(next, statement.size()),
+                line);
+        return warns
+                ? List.of(rows)
+                : List.of(
+                        rows,
+                        new Definition(
+                                        Definition.Kind.CHECK,
+                                        name.text(),
+                                        List.of(),
+                                        false,
+                                        statement.slice(0, 1),
+                                        line)
+                                .withBody("FROM " + Sql.identifier(name.text())));
     }
 
     private Definition index(String name, int line) {
