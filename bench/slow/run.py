@@ -119,6 +119,7 @@ class Cluster:
         query = case.query.replace("next_number('", f"next_number('{key}")
         file = scratch / "pipeline.sql"
         file.write_text(f"{case.views}CREATE TABLE {case.table} AS {query};\n", encoding="utf-8")
+        shutil.rmtree(self.folder / "warehouse.work", ignore_errors=True)  # or it would be reused
         options = ["--key", key, "--deadline", f"{timeout}s", "--json", "--again"]
         with watched(processes_naming(self.folder), "/scratch/") as usage:
             status = json.loads(

@@ -52,7 +52,9 @@ def watched(processes: list[Path], scratch: str) -> Iterator[Usage]:
     """The usage is complete after the block. Scratch is the files with that text in their path."""
     usage = Usage()
     done = threading.Event()
-    workers = [each for each in processes if b"\0coordinator\0" not in (each / "cmdline").read_bytes()]
+    workers = [
+        each for each in processes if b"\0coordinator\0" not in (each / "cmdline").read_bytes()
+    ]
 
     def count(sign: int) -> None:
         usage.cpu_seconds += sign * sum(map(cpu_seconds, processes))

@@ -13,6 +13,7 @@ public final class BatchBuffer {
     private final List<Batch> batches = new ArrayList<>();
     private int rows;
     private long bytes;
+    private long[] textBytes = {};
 
     public void add(Batch batch) {
         if (batch.rows() == 0) {
@@ -28,6 +29,10 @@ public final class BatchBuffer {
                 bytes += Vectors.sizeInBytes(vectors[i], held.rows());
             }
             held = new Batch(held.rows(), Arrays.asList(vectors));
+        }
+        textBytes = batches.isEmpty() ? new long[held.vectors().size()] : textBytes;
+        for (int column = 0; column < textBytes.length; column++) {
+            textBytes[column] += Deferred.plainTextBytes(held, column);
         }
         batches.add(held);
         rows = Vectors.arrayLength((long) rows + batch.rows());
@@ -61,6 +66,27 @@ public final class BatchBuffer {
     /** All rows of one column. The buffer must have rows. */
     public Vector column(int column, Scratch scratch) {
         return Concatenation.of(pieces(column, scratch), scratch);
+    }
+
+    /** The size of a column if it has texts that are long enough for {@link #texts}. Else 0. */
+    public long longTextBytes(int column) {
+        return rows > 0 && TextRefs.pay(textBytes[column], rows) ? textBytes[column] : 0;
+    }
+
+    /** Of all columns. */
+    long longTextBytes() {
+        long sum = 0;
+        for (int column = 0; column < textBytes.length; column++) {
+            sum += longTextBytes(column);
+        }
+        return sum;
+    }
+
+    /** All rows of a column of texts, without a copy. They outlast the buffer. */
+    public TextRefs texts(int column) {
+        var texts = new TextRefs(rows);
+        batches.forEach(batch -> Deferred.refer(batch, column, texts));
+        return texts;
     }
 
     /** All rows as one batch, whose columns are joined when they are first read. It lasts while nothing is added or dropped. */

@@ -1,5 +1,6 @@
 package reckon.columns;
 
+import reckon.columns.Vector.Bytes;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,12 +31,36 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
 
         /** @param positions null for all rows */
         Vector at(int @Nullable [] positions, int count, Scratch scratch);
+
+        /** Whether it has texts without a dictionary. */
+        default boolean isPlainText() {
+            return false;
+        }
+
+        /** For texts: appends the rows that {@link #at} would give. */
+        default void refer(int @Nullable [] positions, int count, TextRefs target) {
+            target.add(Vectors.plain(at(positions, count, Scratch.NONE), count), null, 0, count, 0);
+        }
     }
 
     /** @param isPadded whether a position may be negative, for NULL */
     record Whole(Vector all, int rows, long madeBytes, boolean isPadded) implements Source {
         Whole(Vector all, int rows) {
             this(all, rows, Vectors.sizeInBytes(all, rows), false);
+        }
+
+        @Override
+        public boolean isPlainText() {
+            return all instanceof Bytes;
+        }
+
+        @Override
+        public void refer(int @Nullable [] positions, int count, TextRefs target) {
+            if (all instanceof Bytes texts && !isPadded) {
+                target.add(texts, positions, 0, count, 0);
+            } else {
+                Source.super.refer(positions, count, target);
+            }
         }
 
         @Override
@@ -229,6 +254,25 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
             bytes += cell.source.madeBytes() * cell.rows / Math.max(1, cell.source.rows());
         }
         return bytes;
+    }
+
+    /** About what a column takes once it is made, if it has texts without a dictionary. Else 0. */
+    static long plainTextBytes(Batch batch, int column) {
+        if (batch.vectors() instanceof Deferred deferred) {
+            Cell cell = deferred.cells[column];
+            return cell.source.isPlainText()
+                    ? cell.source.madeBytes() * cell.rows / Math.max(1, cell.source.rows())
+                    : 0;
+        }
+        return batch.vector(column) instanceof Bytes texts ? Vectors.sizeInBytes(texts, batch.rows()) : 0;
+    }
+
+    /** Appends a column of texts, and makes it only if that cannot be helped. */
+    static void refer(Batch batch, int column, TextRefs target) {
+        Cell cell = batch.vectors() instanceof Deferred deferred
+                ? deferred.cells[column]
+                : cellOf(batch.vector(column), batch.rows());
+        cell.source.refer(cell.positions, cell.rows, target);
     }
 
     Deferred pick(int[] columns) {

@@ -121,6 +121,26 @@ final class PageReader extends PageInput {
         return skipFlags(rows);
     }
 
+    /** For a vector of plain strings. */
+    boolean hasPackedLetters(int rows) {
+        if ((readCount() & Pages.HAS_NULLS) != 0) {
+            var _ = skipFlags(rows);
+        }
+        skipNumbers(rows);
+        return readCount() > 0;
+    }
+
+    /** A vector of plain strings without packed letters, whose offsets point into the page itself. */
+    Bytes stringsInPlace(int rows) {
+        boolean[] nulls = (readCount() & Pages.HAS_NULLS) == 0 ? null : readFlags(rows);
+        int[] offsets = readOffsets(rows);
+        int start = ++at;
+        for (int row = 0; row <= rows; row++) {
+            offsets[row] += start;
+        }
+        return new Bytes(page, offsets, nulls);
+    }
+
     /** Some rows of a vector of plain strings without NULLs. */
     Bytes readChosenStrings(int rows, Chosen chosen) {
         at++;

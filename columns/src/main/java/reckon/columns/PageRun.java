@@ -1,5 +1,6 @@
 package reckon.columns;
 
+import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -75,6 +76,20 @@ final class PageRun {
         }
 
         @Override
+        public boolean isPlainText() {
+            return run.pages.getFirst().form(column) == Pages.BYTES;
+        }
+
+        @Override
+        public void refer(int @Nullable [] ascending, int count, TextRefs target) {
+            if (isPlainText() && run.hasTextsAsTheyAre(column)) {
+                run.refer(column, ascending, count, target);
+            } else {
+                Deferred.Source.super.refer(ascending, count, target);
+            }
+        }
+
+        @Override
         public Vector at(int @Nullable [] ascending, int count, Scratch scratch) {
             if (words != null) {
                 return run.codes(column, words, ascending, count, scratch);
@@ -142,7 +157,12 @@ final class PageRun {
         }
         return switch (forms) {
             case 1 << Pages.LONGS -> new Encoded(this, column, (long) Long.BYTES * rows, null);
-            case 1 << Pages.BYTES -> new Encoded(this, column, (long) Integer.BYTES * rows + 2 * storedBytes, null);
+            case 1 << Pages.BYTES ->
+                new Encoded(
+                        this,
+                        column,
+                        (long) Integer.BYTES * rows + (hasTextsAsTheyAre(column) ? 1 : 2) * storedBytes,
+                        null);
             case 1 << Pages.DICTIONARY -> coded(column, storedBytes);
             default -> new Deferred.Whole(all(column), rows);
         };
@@ -253,7 +273,37 @@ final class PageRun {
         }
     }
 
+    /** For a column of plain texts: whether no page has packed two of their bytes into one. */
+    private boolean hasTextsAsTheyAre(int column) {
+        for (Page page : pages) {
+            if (page.reader(column).hasPackedLetters(page.rows)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void refer(int column, int @Nullable [] ascending, int count, TextRefs target) {
+        int from = 0;
+        for (Page page : pages) {
+            Chosen chosen = chosenIn(page, ascending, from, count);
+            if (chosen.to() > from) {
+                target.add(page.reader(column).stringsInPlace(page.rows), ascending, from, chosen.to(), page.firstRow);
+            }
+            from = chosen.to();
+        }
+    }
+
     private Vector strings(int column, int @Nullable [] ascending, int count) {
+        if (ascending != null && hasTextsAsTheyAre(column)) {
+            var texts = new TextRefs(count);
+            refer(column, ascending, count, texts);
+            return texts.gather(null, 0, count);
+        }
+        if (pages.size() > 1 && hasTextsAsTheyAre(column)) {
+            return Concatenation.of(Lists.map(
+                    pages, page -> new Piece(page.reader(column).stringsInPlace(page.rows), page.rows)));
+        }
         if (ascending == null) {
             return all(column);
         }

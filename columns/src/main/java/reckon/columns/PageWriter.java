@@ -26,6 +26,15 @@ final class PageWriter {
     /** After so many pages in a row whose strings do not repeat, only one in so many is searched for repeats. */
     private static final int SEARCHED_PAGES = 16;
 
+    private static final int TRIED_ROWS = 512;
+
+    /**
+     * A column whose texts go into each page as it is made, behind the rest of their column.
+     *
+     * @param bytes by page
+     */
+    private record Referred(TextRefs texts, int @Nullable [] order, long[] bytes) {}
+
     private final int[] bounds;
     private final PageOutput output;
     private final Scratch scratch;
@@ -34,6 +43,10 @@ final class PageWriter {
 
     /** For each column, where its part of each page begins in the output, and then where the last ends. */
     private final List<int[]> columns = new ArrayList<>();
+
+    
+    /** By column, up to the last that is. */
+    private Referred[] referred = {};
 
     private int pagesOfManyWords;
     private long[] numbers = {};
@@ -58,6 +71,41 @@ final class PageWriter {
     void addColumn(Vector vector) {
         pagesOfManyWords = 0;
         forEachPage(page -> writeVector(vector, bounds[page], rows(page)));
+    }
+
+    /**
+     * Takes texts that are copied only once, into their pages, unless a trial finds repeats or few letters in them.
+     *
+     * @param order the rows in the order of the pages, or null if they are in it
+     */
+    boolean addTexts(TextRefs texts, int @Nullable [] order) {
+        if (shrink(texts, order, (bounds.length - 1) / 2)) {
+            return false;
+        }
+        long[] bytes = new long[bounds.length - 1];
+        referred = Arrays.copyOf(referred, columns.size() + 1);
+        referred[columns.size()] = new Referred(texts, order, bytes);
+        forEachPage(page -> {
+            int count = rows(page);
+            makeRoom(count);
+            writeHead(Pages.BYTES, texts.nulls(order, bounds[page], count), 0, count);
+            for (int i = 0; i < count; i++) {
+                numbers[i] = texts.length(TextRefs.rowAt(order, bounds[page] + i));
+                bytes[page] += numbers[i];
+            }
+            output.writeNumbers(numbers, 0, count);
+            output.unsigned(0);
+        });
+        return true;
+    }
+
+    private boolean shrink(TextRefs texts, int @Nullable [] order, int page) {
+        int count = Math.min(rows(page), TRIED_ROWS);
+        Bytes tried = texts.gather(order, bounds[page], count);
+        int start = output.size();
+        pagesOfManyWords = 0;
+        writeVector(tried, 0, count);
+        return output.takeFrom(start).length < tried.offsets()[count];
     }
 
     /** Like {@link #addToPlane}, for pieces that suit a plane without being joined. */
@@ -135,18 +183,28 @@ final class PageWriter {
         head.unsigned(rows(page));
         head.unsigned(columns.size());
         long size = planes.sizeInBytes(rows(page)) + Pages.SPARE_BYTES;
-        for (int[] starts : columns) {
-            head.unsigned(starts[page + 1] - starts[page]);
-            size += starts[page + 1] - starts[page];
+        for (int column = 0; column < columns.size(); column++) {
+            int[] starts = columns.get(column);
+            Referred texts = referredAt(column);
+            long own = (texts == null ? 0 : texts.bytes()[page]) + starts[page + 1] - starts[page];
+            head.unsigned(own);
+            size += own;
         }
         byte[] bytes = Arrays.copyOf(head.array(), Vectors.arrayLength(head.size() + size));
         int at = head.size();
-        for (int[] starts : columns) {
+        for (int column = 0; column < columns.size(); column++) {
+            int[] starts = columns.get(column);
             System.arraycopy(output.array(), starts[page], bytes, at, starts[page + 1] - starts[page]);
             at += starts[page + 1] - starts[page];
+            Referred texts = referredAt(column);
+            at = texts == null ? at : texts.texts().copy(texts.order(), bounds[page], rows(page), bytes, at);
         }
         planes.write(bounds[page], rows(page), bytes, at);
         return bytes;
+    }
+
+    private @Nullable Referred referredAt(int column) {
+        return column < referred.length ? referred[column] : null;
     }
 
     private void makeRoom(int count) {
@@ -182,7 +240,10 @@ final class PageWriter {
 
     /** Returns the vector's NULLs if any of them is in this page. */
     private boolean @Nullable [] writeHead(int form, Vector vector, int from, int count) {
-        boolean[] nulls = vector.nulls();
+        return writeHead(form, vector.nulls(), from, count);
+    }
+
+    private boolean @Nullable [] writeHead(int form, boolean @Nullable [] nulls, int from, int count) {
         for (int i = from; nulls != null && i < from + count; i++) {
             if (nulls[i]) {
                 output.unsigned(form | Pages.HAS_NULLS);

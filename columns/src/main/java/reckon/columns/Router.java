@@ -19,6 +19,10 @@ import reckon.plan.TaskReport;
  */
 public final class Router {
     private static final int PAGE_BYTES = 1 << 20;
+
+    /** Numbers shrink to a quarter in a page and long texts do not, so a byte of those counts for so many more. */
+    private static final int TEXT_WEIGHT = 3;
+
     private static final int MANY_PARTITIONS = 128;
     private static final int LARGE_PAGE_ROWS = 512;
 
@@ -27,6 +31,7 @@ public final class Router {
     private final TaskPorts ports;
     private final boolean scatters;
     private final long flushBytes;
+    private final long budgetBytes;
     private final Canonical keys;
     private final Canonical wholeRows;
     private final BatchBuffer buffer = new BatchBuffer();
@@ -48,7 +53,8 @@ public final class Router {
         this.scatters = edge.routing() instanceof Routing.Direct
                 || (edge.routing() instanceof Routing.Hash && edge.partitions() > 1);
         // Once every partition can fill most of a page, holding more only pushes the rows out of the cache.
-        this.flushBytes = Math.min(budgetBytes, (scatters ? edge.partitions() : 1) * (PAGE_BYTES / 2L));
+        this.flushBytes = (scatters ? edge.partitions() : 1) * (PAGE_BYTES / 2L);
+        this.budgetBytes = budgetBytes;
     }
 
     /** @param batch has the edge's columns */
@@ -69,7 +75,8 @@ public final class Router {
             }
         }
         buffer.add(batch);
-        if (buffer.bytes() + (long) Scatter.BYTES_PER_ROW * buffer.rows() >= flushBytes) {
+        long heldBytes = buffer.bytes() + (long) Scatter.BYTES_PER_ROW * buffer.rows();
+        if (heldBytes >= budgetBytes || heldBytes + (scatters ? TEXT_WEIGHT * buffer.longTextBytes() : 0) >= flushBytes) {
             flush();
         }
     }
@@ -89,12 +96,16 @@ public final class Router {
             Scatter order = scatters ? new Scatter(partitions, count, edge.partitions(), scratch) : null;
             partitions.clear();
             int[] starts = order == null ? new int[] {0, count} : order.starts();
-            PageWriter writer = new PageWriter(pageBounds(starts, pageRows), buffer.bytes(), scratch);
+            long textBytes = buffer.longTextBytes();
+            int[] sources = order == null || textBytes == 0 ? null : order.sources(scratch);
+            PageWriter writer = new PageWriter(pageBounds(starts, pageRows), buffer.bytes() - textBytes, scratch);
             long[] hashes = Hashes.begin(digestsLate ? count : 0, scratch);
             for (int column = 0; column < edge.columns().size(); column++) {
                 // Each column is encoded while it is in the cache, and the next takes its place there.
                 try (Scratch brief = Scratch.open()) {
-                    encode(column, order, writer, hashes, brief);
+                    if (!refer(column, sources, writer, hashes, brief)) {
+                        encode(column, order, writer, hashes, brief);
+                    }
                 }
                 buffer.drop(column);
             }
@@ -105,6 +116,18 @@ public final class Router {
             digest += digestsLate ? Hashes.digest(hashes, count) : 0;
             sendAll(writer, starts, edge.routing() instanceof Routing.Forward ? task : 0);
         }
+    }
+
+    /** Returns false unless the column has long texts that pages hold as they are. */
+    private boolean refer(int column, int @Nullable [] sources, PageWriter writer, long[] hashes, Scratch scratch) {
+        TextRefs texts = buffer.longTextBytes(column) == 0 ? null : buffer.texts(column);
+        if (texts == null || !writer.addTexts(texts, sources)) {
+            return false;
+        }
+        if (digestsLate) {
+            Hashes.fold(hashes, buffer.rows(), texts.summary(scratch));
+        }
+        return true;
     }
 
     private void encode(int column, @Nullable Scatter order, PageWriter writer, long[] hashes, Scratch scratch) {

@@ -54,6 +54,15 @@ final class Scatter {
         return starts;
     }
 
+    /** For each place, the row that goes there. */
+    int[] sources(Scratch scratch) {
+        int[] sources = scratch.ints(rows);
+        for (int row = 0; row < rows; row++) {
+            sources[destinations[row]] = row;
+        }
+        return sources;
+    }
+
     /** Rows of eight bytes. */
     byte[] move(byte[] words, byte[] target) {
         int[] places = destinations;
@@ -78,15 +87,12 @@ final class Scatter {
         if (all instanceof Bytes) {
             return strings(List.of(new Piece(all, rows)), scratch);
         }
-        int[] places = scratch.ints(rows);
         if (all instanceof Dictionary coded) {
+            int[] places = scratch.ints(rows);
             move(coded.codes(), destinations, rows, places);
             return new Dictionary(places, coded.words(), coded.size(), ordered(coded.nulls()));
         }
-        for (int row = 0; row < rows; row++) {
-            places[destinations[row]] = row;
-        }
-        return Vectors.gather(all, places, rows);
+        return Vectors.gather(all, sources(scratch), rows);
     }
 
     /** Pieces of plain strings, which need not be joined first. */

@@ -1,5 +1,6 @@
 package reckon.operators;
 
+import reckon.plan.cost.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -178,7 +179,7 @@ public final class Aggregation {
         long wanted = (long) groups.size() + rows;
         return keyPositions.length == 0 || wanted <= groups.capacity()
                 ? bytes * 3 / 2
-                : Math.max(bytes * 5 / 2, bytes / Math.max(groups.capacity(), HashSlots.PREFETCHED_ROWS) * wanted);
+                : Math.max((long) (Footprint.GROWING_TABLE * (double) bytes), bytes / Math.max(groups.capacity(), HashSlots.PREFETCHED_ROWS) * wanted);
     }
 
     /** The keys, then the results. */

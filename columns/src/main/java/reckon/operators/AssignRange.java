@@ -24,6 +24,11 @@ public final class AssignRange {
 
     private final @Nullable CutIndex firstColumn;
 
+    /** For any other first column: the cuts' {@link Prefixes}, which ascend. */
+    private record ByPrefix(Prefixes prefixes, long[] ofCuts, CutIndex index) {}
+
+    private final @Nullable ByPrefix byPrefix;
+
     /** Reads all cuts, and closes their stream. */
     public AssignRange(Rel.AssignRange rel, BatchStream cutRows) {
         ordering = new Ordering(rel.order(), rel.input().columns());
@@ -43,6 +48,13 @@ public final class AssignRange {
         firstColumn = cutCount > 0 && hasPlainNumbers(cuts, 0)
                 ? new CutIndex(((Vector.Longs) cuts.get(0)).values(), cutCount, ordering.isDescending(0))
                 : null;
+        byPrefix = cutCount > 0 && columnCount > 0 && Prefixes.suit(cuts.get(0)) ? indexPrefixes() : null;
+    }
+
+    private ByPrefix indexPrefixes() {
+        var prefixes = new Prefixes(cuts.get(0), cutCount, ordering.isDescending(0), ordering.hasNullsFirst(0));
+        long[] ofCuts = prefixes.of(cuts.get(0), cutCount);
+        return new ByPrefix(prefixes, ofCuts, new CutIndex(ofCuts, cutCount, false));
     }
 
     public Batch apply(Batch batch) {
@@ -51,11 +63,23 @@ public final class AssignRange {
             Keys keys = new Keys(ordering, scratch.view(batch));
             if (firstColumn != null && hasPlainNumbers(keys, 0)) {
                 searchByFirstColumn(firstColumn, keys, ranges, scratch);
+            } else if (byPrefix != null) {
+                searchByPrefix(byPrefix, keys, ranges, scratch);
             } else {
                 Arrays.setAll(ranges, row -> search(keys, row, 0, cutCount, 0));
             }
         }
         return Batches.extend(batch, List.of(new Vector.Longs(ranges, null)));
+    }
+
+    /** Only a row whose prefix is also a cut's is compared. */
+    private void searchByPrefix(ByPrefix known, Keys keys, long[] ranges, Scratch scratch) {
+        long[] values = known.prefixes().of(keys.get(0), ranges.length);
+        int[] before = known.index().cutsBefore(values, ranges.length, scratch.ints(ranges.length));
+        for (int row = 0; row < ranges.length; row++) {
+            int cut = before[row];
+            ranges[row] = cut < cutCount && known.ofCuts()[cut] == values[row] ? search(keys, row, cut, cutCount, 0) : cut;
+        }
     }
 
     /** Most rows differ from every cut in their first column, and need no other. */

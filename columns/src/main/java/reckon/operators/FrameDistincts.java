@@ -1,5 +1,7 @@
 package reckon.operators;
 
+import reckon.plan.cost.Footprint;
+
 import java.util.Arrays;
 import java.util.List;
 import reckon.columns.Batch;
@@ -11,7 +13,7 @@ import reckon.plan.Type;
 
 /** {@code count(DISTINCT)} over frames. Each value gets a number, and a count of its rows in the frame. */
 final class FrameDistincts implements FrameFunction {
-    static final long BYTES_PER_ROW = Sorter.BYTES_PER_ROW;
+    static final long BYTES_PER_ROW = Footprint.SORTING_BYTES_PER_ROW;
 
     private final SortedRows.Called called;
     private final int[] numbers;

@@ -1,5 +1,7 @@
 package reckon.operators;
 
+import reckon.plan.cost.Footprint;
+
 import java.util.Arrays;
 import java.util.Optional;
 import reckon.columns.Vector;
@@ -11,7 +13,7 @@ import reckon.plan.WindowCall;
 
 /** {@code mode} over frames. Of the values with the most rows, it is the one that comes first in the frame. */
 final class FrameModes implements FrameFunction {
-    private static final long BYTES_PER_ROW = 2 * Integer.BYTES + Sorter.BYTES_PER_ROW;
+    private static final long BYTES_PER_ROW = 2 * Integer.BYTES + Footprint.SORTING_BYTES_PER_ROW;
     private static final long ONE_ROW = 1L << Integer.SIZE;
 
     private final SortedRows.Called called;

@@ -1,5 +1,6 @@
 package reckon.operators;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,11 @@ final class Ordering {
 
     private Vector keyOf(Vector vector, int rows, int column) {
         return column < types.size() ? Canonical.of(types.get(column), vector, rows) : vector;
+    }
+
+    /** How many of its columns come before the first whose position in the rows passes the test. */
+    int columnsBefore(IntPredicate isAt) {
+        return (int) Arrays.stream(positions).takeWhile(isAt.negate()).count();
     }
 
     int size() {

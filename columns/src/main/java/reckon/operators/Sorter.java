@@ -15,8 +15,10 @@ import reckon.columns.Vector;
  * same way from the next digit on, so later columns are read only for the rows that need them.
  */
 final class Sorter {
-    /** The working memory for each row. */
-    static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
+    /** Learns of the places of several rows that the sort cannot tell apart, in ascending order. */
+    interface Ties {
+        void found(int from, int to);
+    }
 
     private static final int MAX_COMPARED_ROWS = 8;
 
@@ -27,6 +29,8 @@ final class Sorter {
     private record Step(int column, @Nullable Digit digit, boolean descending, boolean @Nullable [] nulls) {}
 
     private final Ordering ordering;
+    private final int columns;
+    private final @Nullable Ties ties;
     private final Keys keys;
     private final int[] order;
     private final long[] packed;
@@ -35,7 +39,9 @@ final class Sorter {
     private final List<Step> steps = new ArrayList<>();
     private int spelledColumns;
 
-    private Sorter(Ordering ordering, Keys keys, int rows, Scratch arrays) {
+    private Sorter(Ordering ordering, int columns, @Nullable Ties ties, Keys keys, int rows, Scratch arrays) {
+        this.columns = columns;
+        this.ties = ties;
         this.ordering = ordering;
         this.keys = keys;
         order = new int[rows];
@@ -53,8 +59,13 @@ final class Sorter {
     }
 
     static int[] sort(Ordering ordering, Keys keys, int rows) {
+        return sort(ordering, ordering.size(), keys, rows, null);
+    }
+
+    /** By only the first columns of the order. */
+    static int[] sort(Ordering ordering, int columns, Keys keys, int rows, @Nullable Ties ties) {
         try (Scratch arrays = Scratch.open()) {
-            Sorter sorter = new Sorter(ordering, keys, rows, arrays);
+            Sorter sorter = new Sorter(ordering, columns, ties, keys, rows, arrays);
             sorter.sortRange(0, rows, 0);
             return sorter.order;
         }
@@ -64,10 +75,16 @@ final class Sorter {
     private void sortRange(int from, int to, int firstStep) {
         Step step = step(firstStep);
         if (step == null) {
+            if (ties != null) {
+                ties.found(from, to);
+            }
             return;
         }
         if (to - from <= MAX_COMPARED_ROWS || step.digit() == null) {
             sortByComparing(from, to, step.column());
+            if (ties != null) {
+                findTies(from, to, step.column(), ties);
+            }
             return;
         }
         Arrays.fill(packed, from, to, 0);
@@ -82,7 +99,7 @@ final class Sorter {
             }
         }
         sortPacked(from, to, Math.min(usedBits, room));
-        if (step != null) {
+        if (step != null || ties != null) {
             sortRuns(from, to, next);
         }
     }
@@ -145,6 +162,17 @@ final class Sorter {
         }
     }
 
+    private void findTies(int from, int to, int column, Ties listener) {
+        for (int start = from, end = from + 1; end <= to; end++) {
+            if (end == to || keys.compare(order[start], keys, order[end], column, columns) != 0) {
+                if (end - start > 1) {
+                    listener.found(start, end);
+                }
+                start = end;
+            }
+        }
+    }
+
     /** A merge sort. */
     private void sortByComparing(int from, int to, int column) {
         if (to - from < 2) {
@@ -159,7 +187,7 @@ final class Sorter {
         int right = middle;
         for (int left = from, at = from; left < middle; at++) {
             int leftRow = (int) scratch[left];
-            if (right < to && keys.compare(order[right], keys, leftRow, column, ordering.size()) < 0) {
+            if (right < to && keys.compare(order[right], keys, leftRow, column, columns) < 0) {
                 order[at] = order[right++];
             } else {
                 order[at] = leftRow;
@@ -170,7 +198,7 @@ final class Sorter {
 
     /** Null after the last. A column is spelled only when the sort reaches it. */
     private @Nullable Step step(int index) {
-        while (index >= steps.size() && spelledColumns < ordering.size()) {
+        while (index >= steps.size() && spelledColumns < columns) {
             spell(spelledColumns++);
         }
         return index < steps.size() ? steps.get(index) : null;

@@ -1,5 +1,10 @@
 package reckon.operators;
 
+import reckon.columns.TextRefs;
+import reckon.plan.cost.Footprint;
+import reckon.plan.SortKey;
+import java.util.stream.IntStream;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +26,18 @@ import reckon.plan.WindowCall;
 /** The window functions that are a {@link Ranking} or a {@link FrameFunction}. Rows come out sorted by the keys and the order. */
 public final class Window implements BlockingOperator {
     private static final int BATCH_ROWS = 16_384;
+    private static final long BATCH_BYTES = 2 << 20;
     private static final Set<String> BLIND_TO_PEERS = Set.of("row_number", "ntile", "lag", "lead");
+
+    private static final Vector FILLED_LATER = new Vector.Longs(new long[0], null);
 
     private final Rel.Window rel;
     private final Ordering ordering;
     private final List<FrameFunction.Plan> overFrames;
     private final BatchBuffer buffer = new BatchBuffer();
+
+    /** The positions of the columns that at most break ties. */
+    private final int[] carried;
 
     public Window(Rel.Window rel) {
         if (!supports(rel)) {
@@ -37,6 +48,16 @@ public final class Window implements BlockingOperator {
                 .flatMap(call -> FrameFunction.of(call, rel).stream())
                 .toList();
         ordering = orderingOf(rel);
+        Set<Column> read = new HashSet<>(Lists.join(rel.keys(), SortKey.columnsOf(rel.orderBy())));
+        rel.calls().forEach(call -> read.addAll(call.call().reads()));
+        overFrames.forEach(plan -> read.addAll(plan.shape().reads()));
+        List<Column> layout = rel.input().columns();
+        Set<Integer> positions = Arrays.stream(Batches.positions(List.copyOf(read), layout))
+                .boxed()
+                .collect(Collectors.toSet());
+        carried = IntStream.range(0, layout.size())
+                .filter(column -> !positions.contains(column))
+                .toArray();
     }
 
     static Ordering orderingOf(Rel.Window rel) {
@@ -56,12 +77,22 @@ public final class Window implements BlockingOperator {
         buffer.add(batch);
     }
 
-    /** One column at a time is copied; half of the rows' size allows for a wide one. Frames keep a copy of their arguments. */
     @Override
     public long neededBytes() {
-        long bytesPerRow = Sorter.BYTES_PER_ROW
+        long rows = buffer.rows();
+        int[] wide = wideColumns();
+        long wideBytes = Math.min(
+                buffer.bytes(), Arrays.stream(wide).mapToLong(buffer::longTextBytes).sum());
+        long bytesPerRow = (long) TextRefs.BYTES_PER_ROW * wide.length
                 + overFrames.stream().mapToLong(FrameFunction.Plan::bytesPerRow).sum();
-        return buffer.bytes() * (overFrames.isEmpty() ? 3 : 4) / 2 + bytesPerRow * buffer.rows();
+        return Footprint.ofSort(rows, buffer.bytes() - wideBytes, wideBytes, !overFrames.isEmpty())
+                + bytesPerRow * rows;
+    }
+
+    private int[] wideColumns() {
+        return Arrays.stream(carried)
+                .filter(column -> buffer.longTextBytes(column) > 0)
+                .toArray();
     }
 
     @Override
@@ -74,11 +105,14 @@ public final class Window implements BlockingOperator {
         if (buffer.rows() == 0) {
             return Batches.stream(List.of());
         }
-        Sorted sorted = sort();
-        List<Batch> batches = isInPlace(sorted.order()) ? new ArrayList<>(buffer.takeParts()) : take(sorted.order());
+        var wide = new WideRows(buffer, wideColumns());
+        Sorted sorted = sort(wide);
+        boolean stays = isInPlace(sorted.order());
+        List<Batch> batches = stays ? new ArrayList<>(buffer.takeParts()) : take(sorted.order(), wide);
+        BatchStream inOrder = stays ? Batches.stream(batches) : wide.filledIn(Batches.stream(batches), sorted.order());
         BatchStream rows = new SortedRows(
                         column -> whole(batches, column), sorted.startsPartition(), sorted.startsPeers())
-                .withResults(rel, call -> FrameFunction.of(call, rel), Batches.stream(batches));
+                .withResults(rel, call -> FrameFunction.of(call, rel), inOrder);
         batches.clear();
         return rows;
     }
@@ -92,10 +126,11 @@ public final class Window implements BlockingOperator {
         return true;
     }
 
-    private List<Batch> take(int[] order) {
+    private List<Batch> take(int[] order, WideRows wide) {
+        int batchRows = wide.isEmpty() ? BATCH_ROWS : Math.clamp(BATCH_BYTES * order.length / buffer.bytes(), 1, BATCH_ROWS);
         List<int[]> parts = new ArrayList<>();
-        for (int from = 0; from < order.length; from += BATCH_ROWS) {
-            parts.add(Arrays.copyOfRange(order, from, Math.min(order.length, from + BATCH_ROWS)));
+        for (int from = 0; from < order.length; from += batchRows) {
+            parts.add(Arrays.copyOfRange(order, from, Math.min(order.length, from + batchRows)));
         }
         List<Batch> batches = parts.stream()
                 .map(part -> new Batch(part.length, new ArrayList<>()))
@@ -103,10 +138,10 @@ public final class Window implements BlockingOperator {
         // A column at a time: its random reads then stay within the cache, and it is let go once it is copied.
         for (int column = 0; column < rel.input().columns().size(); column++) {
             try (Scratch scratch = Scratch.open()) {
-                Vector whole = buffer.column(column, scratch);
+                Vector whole = wide.has(column) ? null : buffer.column(column, scratch);
                 buffer.drop(column);
                 for (int i = 0; i < parts.size(); i++) {
-                    batches.get(i).vectors().add(Vectors.gather(whole, parts.get(i), parts.get(i).length));
+                    batches.get(i).vectors().add(whole == null ? FILLED_LATER : Vectors.gather(whole, parts.get(i), parts.get(i).length));
                 }
             }
         }
@@ -122,15 +157,15 @@ public final class Window implements BlockingOperator {
 
     private record Sorted(int[] order, boolean[] startsPartition, boolean[] startsPeers) {}
 
-    private Sorted sort() {
+    private Sorted sort(WideRows wide) {
         try (Scratch scratch = Scratch.open()) {
-            return sort(buffer.view(scratch));
+            return sort(buffer.view(scratch), wide);
         }
     }
 
-    private Sorted sort(Batch all) {
+    private Sorted sort(Batch all, WideRows wide) {
         Keys keys = new Keys(ordering, all);
-        int[] order = Sorter.sort(ordering, keys, all.rows());
+        int[] order = wide.sort(ordering, keys, all);
         int keyCount = rel.keys().size();
         boolean[] startsPartition = new boolean[all.rows()];
         for (int column = 0; column < keyCount; column++) {

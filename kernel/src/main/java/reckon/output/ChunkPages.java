@@ -1,5 +1,6 @@
 package reckon.output;
 
+import java.lang.ref.WeakReference;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
@@ -15,6 +16,9 @@ import reckon.parquet.NativeCodecs;
 final class ChunkPages {
     private static final int DATA_PAGE = 0;
     private static final int DICTIONARY_PAGE = 2;
+
+    private static final ThreadLocal<WeakReference<ChunkPages>> KEPT =
+            ThreadLocal.withInitial(() -> new WeakReference<>(null));
 
     static {
         NativeCodecs.load();
@@ -40,6 +44,16 @@ final class ChunkPages {
     private int dictionaryBytes;
     private long plainBytes;
     private final List<String> headerChecksums = new ArrayList<>();
+
+    /** The thread writes one chunk at a time. A task has only a few, and new buffers would outlive it in the heap. */
+    static ChunkPages ofThisThread() {
+        ChunkPages pages = KEPT.get().get();
+        if (pages == null) {
+            pages = new ChunkPages();
+            KEPT.set(new WeakReference<>(pages));
+        }
+        return pages;
+    }
 
     void clear() {
         words.clear();

@@ -1,5 +1,6 @@
 package reckon.output;
 
+import reckon.columns.TextRefs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -14,6 +15,8 @@ import reckon.columns.WordTable;
 final class ChunkWriter {
     /** Longer values would swell the footer. */
     private static final int MOST_RANGE_BYTES = 256;
+
+    static final int LEAST_ROWS_A_WORD = 8;
 
     private final String name;
     private final StoredType type;
@@ -41,6 +44,21 @@ final class ChunkWriter {
         int encoding = count == 0
                 ? Encodings.PLAIN
                 : writeValues(present == null ? vector : Vectors.gather(vector, present, count), count, pages);
+        return store(rows, count, encoding, pages, out, offset);
+    }
+
+    /** For texts that are not worth a dictionary, of which some are not NULL. */
+    Chunk write(TextRefs texts, int rows, ChunkPages pages, OutputStream out, long offset) throws IOException {
+        int[] present = LongTexts.present(texts, rows);
+        pages.clear();
+        writeLevels(texts.nulls(), rows, pages.data);
+        LongTexts.write(texts, present, pages.data);
+        range = rangeOf(LongTexts.extremes(texts, present), 2);
+        return store(rows, present.length, Encodings.PLAIN, pages, out, offset);
+    }
+
+    private Chunk store(int rows, int count, int encoding, ChunkPages pages, OutputStream out, long offset)
+            throws IOException {
         ByteOutput stored = pages.compress(rows, encoding);
         out.write(stored.array(), 0, stored.size());
         return new Chunk(
@@ -116,7 +134,7 @@ final class ChunkWriter {
     /** Gives up once the words are too many to be worth a dictionary. */
     private static int @Nullable [] intern(Vector strings, int count, WordTable table) {
         int[] codes = new int[count];
-        int mostWords = count / 8;
+        int mostWords = count / LEAST_ROWS_A_WORD;
         if (strings instanceof Vector.Dictionary dictionary) {
             int[] known = new int[dictionary.size()];
             Arrays.fill(known, -1);

@@ -1,5 +1,6 @@
 package reckon.output;
 
+import reckon.columns.TextRefs;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class ParquetWriter {
     private final OutputStream out;
     private final long rowGroupBytes;
     private final List<ChunkWriter> writers;
-    private final ChunkPages pages = new ChunkPages();
+    private final ChunkPages pages = ChunkPages.ofThisThread();
     private final BatchBuffer buffer = new BatchBuffer();
     private final List<List<Chunk>> rowGroups = new ArrayList<>();
     private long offset = MAGIC.length;
@@ -88,15 +89,24 @@ public final class ParquetWriter {
         List<Chunk> rowGroup = new ArrayList<>();
         for (int column = 0; column < writers.size(); column++) {
             try (Scratch scratch = Scratch.open()) {
-                Vector values = buffer.column(column, scratch);
-                buffer.drop(column);
-                rowGroup.add(writers.get(column).write(values, buffer.rows(), pages, out, offset));
+                rowGroup.add(write(column, scratch));
             }
             offset += rowGroup.getLast().storedBytes();
         }
         rowGroups.add(rowGroup);
         rows += buffer.rows();
         buffer.clear();
+    }
+
+    private Chunk write(int column, Scratch scratch) throws IOException {
+        TextRefs texts = buffer.longTextBytes(column) == 0 ? null : buffer.texts(column);
+        if (texts != null && LongTexts.areManyWords(texts, buffer.rows())) {
+            buffer.drop(column);
+            return writers.get(column).write(texts, buffer.rows(), pages, out, offset);
+        }
+        Vector values = buffer.column(column, scratch);
+        buffer.drop(column);
+        return writers.get(column).write(values, buffer.rows(), pages, out, offset);
     }
 
     private List<Consumer<ThriftOutput>> schema() {

@@ -1,5 +1,7 @@
 package reckon.task;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -59,6 +61,7 @@ final class HeldRows implements AutoCloseable {
     private final Supplier<Path> folder;
     private final LongConsumer onDisk;
     private final List<Part> parts = new ArrayList<>();
+    private final Map<Integer, PagePacker> packers = new HashMap<>();
     private @Nullable FileChannel file;
     private long rows;
     private long fileBytes;
@@ -186,8 +189,12 @@ final class HeldRows implements AutoCloseable {
             }
             long offset = fileBytes;
             fileBytes += head.capacity();
-            for (Vector vector : batch.vectors()) {
+            for (int column = 0; column < columns; column++) {
+                Vector vector = batch.vector(column);
                 byte[] page = Pages.encode(new Batch(batch.rows(), List.of(vector)));
+                if (vector instanceof Vector.Bytes) {
+                    page = packers.computeIfAbsent(column, _ -> new PagePacker()).pack(page);
+                }
                 head.putInt(page.length).putInt(checksum(page, page.length));
                 writeAt(fileBytes, page);
                 fileBytes += page.length;
@@ -223,7 +230,7 @@ final class HeldRows implements AutoCloseable {
     private Batch load(Page part) {
         byte[] page = readAt(part.offset(), part.length());
         requireSound(page, page.length, part.checksum());
-        return Pages.decode(page);
+        return Pages.decode(PagePacker.unpack(page));
     }
 
     private byte[] readAt(long offset, int length) {

@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.plan.cost.Footprint;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
@@ -33,13 +34,22 @@ public record MemorySplit(
     /** Blocks that fill a small heap make every collection a full one, which costs far more than writing them to disk. */
     private static final long LEAST_KEPT_BYTES = 8L << 20;
 
-    /** What the planner may count on. It allows for the fixed part as a share, which is too little in a small worker. */
+    /** What the planner may count on: operators get at least {@link Footprint#OPERATORS_SHARE} of it. */
     public static long plannedBytesPerSlot(long workerBytes, int slots) {
-        return Math.min(workerBytes, Math.max(LEAST_BYTES_PER_SLOT, workerBytes - FIXED_BYTES) * 5 / 4) / slots;
+        double promised = (double) operatorBytesOf(heapBytesOf(workerBytes)) / Footprint.OPERATORS_SHARE;
+        return Math.min(workerBytes, (long) promised) / slots;
     }
 
     public static long heapBytesOf(long workerBytes) {
         return Math.max(LEAST_BYTES_PER_SLOT, workerBytes - FIXED_BYTES) * 70 / 100;
+    }
+
+    private static long sharedBytesOf(long heapBytes) {
+        return Math.clamp(heapBytes - LEAST_SPARE_HEAP_BYTES, heapBytes / 3, heapBytes * 3 / 4);
+    }
+
+    private static long operatorBytesOf(long heapBytes) {
+        return sharedBytesOf(heapBytes) * 7 / 15;
     }
 
     public static MemorySplit of(long workerBytes, int slots) {
@@ -52,8 +62,8 @@ public record MemorySplit(
         }
         long heapBytes = heapBytesOf(workerBytes);
         long duckBytes = (workerBytes - FIXED_BYTES - heapBytes) * 80 / 100;
-        long shared = Math.clamp(heapBytes - LEAST_SPARE_HEAP_BYTES, heapBytes / 3, heapBytes * 3 / 4);
+        long shared = sharedBytesOf(heapBytes);
         long keptBytes = Math.min(shared / 3, Math.max(LEAST_KEPT_BYTES, (heapBytes - 2 * LEAST_SPARE_HEAP_BYTES) / 3));
-        return new MemorySplit(heapBytes, keptBytes, shared / 5, shared * 7 / 15 / slots, duckBytes / slots);
+        return new MemorySplit(heapBytes, keptBytes, shared / 5, operatorBytesOf(heapBytes) / slots, duckBytes / slots);
     }
 }

@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.task.PagePacker;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import reckon.task.PagePacker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -1,5 +1,6 @@
 package reckon.parquet;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.BlockingDeque;
@@ -17,6 +18,9 @@ public final class Workspace {
     /** A task reads only a few row groups, so new buffers for each would be a noticeable part of its work. */
     private static final BlockingDeque<Workspace> KEPT = new LinkedBlockingDeque<>(64);
 
+    /** Those of files with huge pages. They serve a scan's next task, and give way once the heap is collected in full. */
+    private static final BlockingDeque<WeakReference<Workspace>> LARGE = new LinkedBlockingDeque<>(64);
+
     private final Deque<byte[]> idlePages = new ArrayDeque<>();
     private byte[] stored = new byte[0];
     private int[] indexes = new int[0];
@@ -25,6 +29,12 @@ public final class Workspace {
     private Workspace() {}
 
     public static Workspace acquire() {
+        for (var large = LARGE.pollFirst(); large != null; large = LARGE.pollFirst()) {
+            Workspace left = large.get();
+            if (left != null) {
+                return left;
+            }
+        }
         Workspace kept = KEPT.pollFirst();
         return kept == null ? new Workspace() : kept;
     }
@@ -33,6 +43,8 @@ public final class Workspace {
     public void release() {
         if (stored.length + idlePages.stream().mapToLong(page -> page.length).sum() <= MAX_KEPT_BYTES) {
             var _ = KEPT.offerFirst(this);
+        } else {
+            var _ = LARGE.offerFirst(new WeakReference<>(this));
         }
     }
 

@@ -20,6 +20,10 @@ final class BlockRoom {
         return Math.min((double) memoryBytes, leftBytes[edge] + evenPart(edge, shape));
     }
 
+    boolean isOverdrawn(int edge) {
+        return leftBytes[edge] < 0;
+    }
+
     void charge(int edge, long sentBytes, RunShape shape) {
         leftBytes[edge] += evenPart(edge, shape) - (double) sentBytes;
     }

@@ -80,6 +80,11 @@ final class Folding {
 
     /** The block has entered the inbox. */
     void arrived(Block block, Slot slot) {
+        // Few of a large edge's partitions could be folded, and these would fill the memory for the whole stage.
+        if (run.withholders.containsKey(block.edge)
+                || (run.edge(block.edge).spread() == Spread.FORWARD && run.blockRoom.isOverdrawn(block.edge))) {
+            return;
+        }
         for (int stage : run.edge(block.edge).consumers()) {
             List<List<Integer>> folds = run.shape().stages().get(stage).folds();
             for (int fold = 0; fold < folds.size(); fold++) {

@@ -1,4 +1,4 @@
-package reckon.worker;
+package reckon.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

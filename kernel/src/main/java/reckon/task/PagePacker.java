@@ -1,4 +1,4 @@
-package reckon.worker;
+package reckon.task;
 
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.lz4.Lz4Compressor;
@@ -9,10 +9,10 @@ import reckon.columns.Scratch;
 import reckon.parquet.NativeCodecs;
 
 /**
- * Compresses the pages of one task's edge on their way to the disk, for as long as that pays. They stay so until their
+ * Compresses a series of like pages on their way to the disk, for as long as that pays. An edge's stay so until their
  * reader's task takes them. Numbers and ids are packed already and leave a codec nothing to find, but free text halves.
  */
-final class PagePacker {
+public final class PagePacker {
     /** No page begins so. The length of the plain page follows. */
     private static final int MARK = 0xFF4C5A34;
 
@@ -29,7 +29,7 @@ final class PagePacker {
     private final Compressor codec = Lz4Compressor.create();
     private int skipsLeft;
 
-    byte[] pack(byte[] page) {
+    public byte[] pack(byte[] page) {
         if (skipsLeft > 0) {
             skipsLeft--;
             return page;
@@ -48,7 +48,7 @@ final class PagePacker {
     }
 
     /** Any page as it was before {@link #pack}. */
-    static byte[] unpack(byte[] stored) {
+    public static byte[] unpack(byte[] stored) {
         ByteBuffer head = ByteBuffer.wrap(stored);
         if (stored.length < HEAD_BYTES || head.getInt() != MARK) {
             return stored;
