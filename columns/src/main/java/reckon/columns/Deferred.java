@@ -1,12 +1,12 @@
 package reckon.columns;
 
-import reckon.columns.Vector.Bytes;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
 import reckon.columns.Vector.Longs;
 import reckon.columns.Vector.Wides;

@@ -1,6 +1,5 @@
 package reckon.columns;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -11,6 +10,7 @@ import reckon.columns.PageInput.Chosen;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
 import reckon.columns.Vector.Longs;
+import reckon.plan.Lists;
 
 /** Some {@link Pages} as one batch, whose numbers and strings are decoded only for the rows that are read. */
 final class PageRun {
@@ -301,8 +301,8 @@ final class PageRun {
             return texts.gather(null, 0, count);
         }
         if (pages.size() > 1 && hasTextsAsTheyAre(column)) {
-            return Concatenation.of(Lists.map(
-                    pages, page -> new Piece(page.reader(column).stringsInPlace(page.rows), page.rows)));
+            return Concatenation.of(
+                    Lists.map(pages, page -> new Piece(page.reader(column).stringsInPlace(page.rows), page.rows)));
         }
         if (ascending == null) {
             return all(column);

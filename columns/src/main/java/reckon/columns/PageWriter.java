@@ -44,7 +44,6 @@ final class PageWriter {
     /** For each column, where its part of each page begins in the output, and then where the last ends. */
     private final List<int[]> columns = new ArrayList<>();
 
-    
     /** By column, up to the last that is. */
     private Referred[] referred = {};
 

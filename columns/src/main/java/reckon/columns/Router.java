@@ -76,7 +76,8 @@ public final class Router {
         }
         buffer.add(batch);
         long heldBytes = buffer.bytes() + (long) Scatter.BYTES_PER_ROW * buffer.rows();
-        if (heldBytes >= budgetBytes || heldBytes + (scatters ? TEXT_WEIGHT * buffer.longTextBytes() : 0) >= flushBytes) {
+        if (heldBytes >= budgetBytes
+                || heldBytes + (scatters ? TEXT_WEIGHT * buffer.longTextBytes() : 0) >= flushBytes) {
             flush();
         }
     }

@@ -1,10 +1,10 @@
 package reckon.columns;
 
-import reckon.plan.cost.Footprint;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Longs;
+import reckon.plan.cost.Footprint;
 
 /**
  * A column of long texts that stay where they are, in pages or in the vectors of many batches. Whoever puts the rows in

@@ -1,6 +1,5 @@
 package reckon.operators;
 
-import reckon.plan.cost.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +17,7 @@ import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.plan.cost.Footprint;
 
 /** DISTINCT, and the aggregates that have an {@link Accumulator}, by key. */
 public final class Aggregation {
@@ -179,7 +179,9 @@ public final class Aggregation {
         long wanted = (long) groups.size() + rows;
         return keyPositions.length == 0 || wanted <= groups.capacity()
                 ? bytes * 3 / 2
-                : Math.max((long) (Footprint.GROWING_TABLE * (double) bytes), bytes / Math.max(groups.capacity(), HashSlots.PREFETCHED_ROWS) * wanted);
+                : Math.max(
+                        (long) (Footprint.GROWING_TABLE * (double) bytes),
+                        bytes / Math.max(groups.capacity(), HashSlots.PREFETCHED_ROWS) * wanted);
     }
 
     /** The keys, then the results. */

@@ -78,7 +78,8 @@ public final class AssignRange {
         int[] before = known.index().cutsBefore(values, ranges.length, scratch.ints(ranges.length));
         for (int row = 0; row < ranges.length; row++) {
             int cut = before[row];
-            ranges[row] = cut < cutCount && known.ofCuts()[cut] == values[row] ? search(keys, row, cut, cutCount, 0) : cut;
+            ranges[row] =
+                    cut < cutCount && known.ofCuts()[cut] == values[row] ? search(keys, row, cut, cutCount, 0) : cut;
         }
     }
 

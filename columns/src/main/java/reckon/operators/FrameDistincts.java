@@ -1,7 +1,5 @@
 package reckon.operators;
 
-import reckon.plan.cost.Footprint;
-
 import java.util.Arrays;
 import java.util.List;
 import reckon.columns.Batch;
@@ -10,6 +8,7 @@ import reckon.columns.Vector.Longs;
 import reckon.plan.Column;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.plan.cost.Footprint;
 
 /** {@code count(DISTINCT)} over frames. Each value gets a number, and a count of its rows in the frame. */
 final class FrameDistincts implements FrameFunction {

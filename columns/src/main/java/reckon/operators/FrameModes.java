@@ -1,7 +1,5 @@
 package reckon.operators;
 
-import reckon.plan.cost.Footprint;
-
 import java.util.Arrays;
 import java.util.Optional;
 import reckon.columns.Vector;
@@ -10,6 +8,7 @@ import reckon.plan.OrderSensitivity;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
+import reckon.plan.cost.Footprint;
 
 /** {@code mode} over frames. Of the values with the most rows, it is the one that comes first in the frame. */
 final class FrameModes implements FrameFunction {

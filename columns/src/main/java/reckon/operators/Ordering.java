@@ -1,9 +1,9 @@
 package reckon.operators;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;

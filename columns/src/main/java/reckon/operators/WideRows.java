@@ -43,7 +43,8 @@ final class WideRows {
             return Sorter.sort(ordering, keys, all.rows());
         }
         IntStream.Builder ties = IntStream.builder();
-        int[] order = Sorter.sort(ordering, narrow, keys, all.rows(), (from, to) -> ties.add(from).add(to));
+        int[] order = Sorter.sort(
+                ordering, narrow, keys, all.rows(), (from, to) -> ties.add(from).add(to));
         int[] bounds = ties.build().toArray();
         for (int next = 0; next < bounds.length; ) {
             IntStream.Builder places = IntStream.builder();
@@ -84,7 +85,8 @@ final class WideRows {
                         return null;
                     }
                     List<Vector> vectors = new ArrayList<>(batch.vectors());
-                    byColumn.forEach((column, texts) -> vectors.set(column, texts.gather(order, done[0], batch.rows())));
+                    byColumn.forEach(
+                            (column, texts) -> vectors.set(column, texts.gather(order, done[0], batch.rows())));
                     done[0] += batch.rows();
                     return new Batch(batch.rows(), vectors);
                 };

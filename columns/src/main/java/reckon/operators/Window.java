@@ -1,27 +1,27 @@
 package reckon.operators;
 
-import reckon.columns.TextRefs;
-import reckon.plan.cost.Footprint;
-import reckon.plan.SortKey;
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Scratch;
+import reckon.columns.TextRefs;
 import reckon.columns.Values;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
+import reckon.plan.cost.Footprint;
 
 /** The window functions that are a {@link Ranking} or a {@link FrameFunction}. Rows come out sorted by the keys and the order. */
 public final class Window implements BlockingOperator {
@@ -82,7 +82,8 @@ public final class Window implements BlockingOperator {
         long rows = buffer.rows();
         int[] wide = wideColumns();
         long wideBytes = Math.min(
-                buffer.bytes(), Arrays.stream(wide).mapToLong(buffer::longTextBytes).sum());
+                buffer.bytes(),
+                Arrays.stream(wide).mapToLong(buffer::longTextBytes).sum());
         long bytesPerRow = (long) TextRefs.BYTES_PER_ROW * wide.length
                 + overFrames.stream().mapToLong(FrameFunction.Plan::bytesPerRow).sum();
         return Footprint.ofSort(rows, buffer.bytes() - wideBytes, wideBytes, !overFrames.isEmpty())
@@ -127,7 +128,8 @@ public final class Window implements BlockingOperator {
     }
 
     private List<Batch> take(int[] order, WideRows wide) {
-        int batchRows = wide.isEmpty() ? BATCH_ROWS : Math.clamp(BATCH_BYTES * order.length / buffer.bytes(), 1, BATCH_ROWS);
+        int batchRows =
+                wide.isEmpty() ? BATCH_ROWS : Math.clamp(BATCH_BYTES * order.length / buffer.bytes(), 1, BATCH_ROWS);
         List<int[]> parts = new ArrayList<>();
         for (int from = 0; from < order.length; from += batchRows) {
             parts.add(Arrays.copyOfRange(order, from, Math.min(order.length, from + batchRows)));
@@ -141,7 +143,12 @@ public final class Window implements BlockingOperator {
                 Vector whole = wide.has(column) ? null : buffer.column(column, scratch);
                 buffer.drop(column);
                 for (int i = 0; i < parts.size(); i++) {
-                    batches.get(i).vectors().add(whole == null ? FILLED_LATER : Vectors.gather(whole, parts.get(i), parts.get(i).length));
+                    batches.get(i)
+                            .vectors()
+                            .add(
+                                    whole == null
+                                            ? FILLED_LATER
+                                            : Vectors.gather(whole, parts.get(i), parts.get(i).length));
                 }
             }
         }

@@ -77,7 +77,8 @@ class LongTextsTest {
             List<byte[]> pages = List.of(
                     Pages.encode(plain(padded.subList(0, 200), random)),
                     Pages.encode(plain(padded.subList(200, padded.size()), random)));
-            Batch read = Pages.decode(pages.iterator(), new int[] {0, 1, 2}, 1000).next();
+            Batch read =
+                    Pages.decode(pages.iterator(), new int[] {0, 1, 2}, 1000).next();
             batches.add(Deferred.select(
                     read, IntStream.range(padded.size() - 500, padded.size()).toArray(), 500));
         }
@@ -140,7 +141,16 @@ class LongTextsTest {
         List<String> cuts = List.of("INV-2027-0", "INV-2027-00000001a", "INV-2027-00000001b", "INV-2027-5");
         List<String> texts = Lists.join(
                 cuts,
-                List.of("", "A", "INV", "INV-2027-", "INV-2027-00000001", "INV-2027-00000001aa", "INV-2027-6", "INV-2028", "Z"));
+                List.of(
+                        "",
+                        "A",
+                        "INV",
+                        "INV-2027-",
+                        "INV-2027-00000001",
+                        "INV-2027-00000001aa",
+                        "INV-2027-6",
+                        "INV-2028",
+                        "Z"));
         for (boolean descending : new boolean[] {false, true}) {
             Rel input = new Rel.Receive(0, List.of(NOTE));
             var ranges = new AssignRange(

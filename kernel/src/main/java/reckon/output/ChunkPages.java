@@ -1,9 +1,9 @@
 package reckon.output;
 
-import java.lang.ref.WeakReference;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package reckon.output;
 
-import reckon.columns.TextRefs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.ByteOutput;
+import reckon.columns.TextRefs;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.columns.WordTable;

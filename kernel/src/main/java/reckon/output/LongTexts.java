@@ -87,6 +87,11 @@ final class LongTexts {
         int from = texts.start(left);
         int other = texts.start(right);
         return Arrays.compareUnsigned(
-                texts.array(left), from, from + texts.length(left), texts.array(right), other, other + texts.length(right));
+                texts.array(left),
+                from,
+                from + texts.length(left),
+                texts.array(right),
+                other,
+                other + texts.length(right));
     }
 }

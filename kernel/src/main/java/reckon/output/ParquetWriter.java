@@ -1,6 +1,5 @@
 package reckon.output;
 
-import reckon.columns.TextRefs;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.ByteOutput;
 import reckon.columns.Scratch;
+import reckon.columns.TextRefs;
 import reckon.columns.Vector;
 import reckon.plan.Column;
 import reckon.plan.Lists;

@@ -1,7 +1,5 @@
 package reckon.task;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -15,7 +13,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.LongConsumer;
@@ -193,7 +193,8 @@ final class HeldRows implements AutoCloseable {
                 Vector vector = batch.vector(column);
                 byte[] page = Pages.encode(new Batch(batch.rows(), List.of(vector)));
                 if (vector instanceof Vector.Bytes) {
-                    page = packers.computeIfAbsent(column, _ -> new PagePacker()).pack(page);
+                    page = packers.computeIfAbsent(column, _ -> new PagePacker())
+                            .pack(page);
                 }
                 head.putInt(page.length).putInt(checksum(page, page.length));
                 writeAt(fileBytes, page);

@@ -1,8 +1,8 @@
 package reckon.task;
 
-import reckon.plan.cost.Footprint;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.cost.Footprint;
 
 /**
  * How the memory limit of one worker process is divided. A fixed part goes to what neither limit covers: the JVM's own

@@ -78,10 +78,12 @@ class TableFilesTest {
     @ParameterizedTest
     @CsvSource({"1000000, PLAIN", "2000, RLE_DICTIONARY"})
     void longTextsGetADictionaryOnlyIfTheyRepeat(int words, String encoding) throws SQLException {
-        String text = "CASE WHEN i %% 11 > 0 THEN repeat('same ', i %% %d %% 3) || md5((i %% %d)::VARCHAR) || ' was left at the gate' END"
-                .formatted(words, words);
+        String text =
+                "CASE WHEN i %% 11 > 0 THEN repeat('same ', i %% %d %% 3) || md5((i %% %d)::VARCHAR) || ' was left at the gate' END"
+                        .formatted(words, words);
         compare(List.of(of(Kind.VARCHAR, text)), 50_000);
-        assertSame("SELECT min(stats_min_value), max(stats_max_value), sum(stats_null_count) FROM parquet_metadata(%s)");
+        assertSame(
+                "SELECT min(stats_min_value), max(stats_max_value), sum(stats_null_count) FROM parquet_metadata(%s)");
         String coded = "SELECT DISTINCT contains(encodings, 'RLE_DICTIONARY') FROM parquet_metadata(%s)"
                 .formatted(file("ours/*.parquet"));
         assertThat(Plans.rows(coded, List.of(folder)))

@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.task.PagePacker;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.TreeMap;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
 import reckon.plan.TaskPorts;
+import reckon.task.PagePacker;
 
 /** A job's blocks as the kernel sees them. */
 record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integer, PagePacker> packers)

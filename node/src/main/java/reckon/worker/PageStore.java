@@ -1,6 +1,5 @@
 package reckon.worker;
 
-import reckon.task.PagePacker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
 import reckon.plan.ReckonException;
+import reckon.task.PagePacker;
 
 /**
  * Holds pages in memory within a budget, and the rest on disk. Nobody ever waits for room: a page that does not fit is

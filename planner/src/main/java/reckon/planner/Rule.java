@@ -45,6 +45,8 @@ public enum Rule {
     REUSE_PARTITIONING,
     /** Moves shared rows into the ranges of a later window before the other steps on its keys, and not after them. */
     MOVE_ROWS_ONCE,
+    /** Cuts a window's ranges by its keys and order alone, from a scan of those columns, where few rows are equal on them. */
+    CUT_BETWEEN_PEERS,
     /** Every reader derives cuts, offsets and totals from what their producers send, with no stage between. */
     DERIVE_SMALL_VALUES,
     /** Gives a stage on hundreds of slots one wave of tasks, and not two. */

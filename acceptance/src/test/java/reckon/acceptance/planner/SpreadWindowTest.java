@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Edge;
 import reckon.plan.Rel;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
@@ -135,6 +137,45 @@ class SpreadWindowTest {
                                 "id, lag(v, 2) OVER w AS a, lead(v) OVER w AS b, ntile(50000) OVER w AS c, dense_rank() OVER w AS d")
                         + " WINDOW w AS (PARTITION BY k ORDER BY word, id)",
                 SPREAD);
+    }
+
+    /** A few rows are equal in all that the first window reads, and the second tells them apart by its result. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"sum(opens::INT) OVER (%s ROWS UNBOUNDED PRECEDING)", "rank() OVER (%s)", "lead(opens) OVER (%s)"
+            })
+    void aSecondWindowInTheSameOrderStaysInItsRanges(String second) {
+        String order = "PARTITION BY k ORDER BY t";
+        String sql = """
+                CREATE VIEW timed AS SELECT k, id // 3 AS t FROM read_parquet('t/*.parquet');
+                CREATE VIEW marked AS SELECT *, (lag(t) OVER (%s) >= t - 1) IS NOT TRUE AS opens FROM timed;
+                CREATE TABLE result AS SELECT k, t, opens, %s AS w FROM marked""".formatted(order, second.formatted(order + ", opens"));
+        InProcess.Run run = engine.check(sql, SPREAD);
+        assertThat(routings(run)).isEqualTo(1);
+        assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
+        InProcess.Run without = engine.run(sql, SPREAD.switchOff(Rule.CUT_BETWEEN_PEERS));
+        assertThat(routings(without)).isEqualTo(2);
+        engine.assertSameRows(run, without);
+    }
+
+    private static long routings(InProcess.Run run) {
+        return run.planned().plan().edges().stream()
+                .filter(edge -> edge.routing() instanceof Edge.Routing.Direct && edge.rows() > ROWS / 2)
+                .count();
+    }
+
+    @Test
+    void rowsAreRoutedAsTheyAreReadUnlessManyArePeers() {
+        Function<String, Boolean> holdsRows =
+                order -> engine
+                        .check(select("id, word, rank() OVER (ORDER BY " + order + ") AS r"), SPREAD)
+                        .planned()
+                        .plan()
+                        .edges()
+                        .stream()
+                        .anyMatch(edge -> edge.routing() instanceof Edge.Routing.Forward);
+        assertThat(holdsRows.apply("v, id")).isFalse();
+        assertThat(holdsRows.apply("v")).isTrue();
     }
 
     @Test

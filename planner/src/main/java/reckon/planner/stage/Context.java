@@ -57,6 +57,11 @@ record Context(
      * task's rows to a partition, so the others do not wait for its sample.
      */
     Rows sample(Rows all, List<Column> columns, int partitions) {
+        return sample(all, columns, partitions, false);
+    }
+
+    /** @param seldomRepeat whether the copies of a row may be taken or left together, which needs no memory */
+    Rows sample(Rows all, List<Column> columns, int partitions, boolean seldomRepeat) {
         List<Node> spread = Lists.filter(all.parts(), part -> part.tasks() > 1);
         Rows input = spread.isEmpty() || all.count() > new Rows(spread).count() * (1 + 1.0 / partitions)
                 ? all
@@ -66,7 +71,7 @@ record Context(
         return exchanges.collect(graph.map(
                 input,
                 input.count() * fraction,
-                rows -> new Rel.Sample(Rel.Project.keep(rows, columns), List.of(), fraction)));
+                rows -> new Rel.Sample(Rel.Project.keep(rows, columns), seldomRepeat ? columns : List.of(), fraction)));
     }
 
     /** The rows that are left when each task keeps one for each of the groups that it meets. */

@@ -11,7 +11,9 @@ import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.plan.cost.Footprint;
 import reckon.planner.PlanOptions;
 import reckon.planner.estimate.Costs;
 
@@ -40,6 +42,40 @@ final class Exchanges {
     /** How many tasks should share these rows. */
     int partitions(Rows rows) {
         return sizing.partitions(sizing.hedged(rows), graph.bytes(rows));
+    }
+
+    /** The same for a window, which sorts them. */
+    int partitionsToSort(Rows rows, Rel.Window window) {
+        List<Column> read = Lists.join(
+                window.keys(),
+                SortKey.columnsOf(window.orderBy()),
+                window.calls().stream()
+                        .flatMap(call -> call.call().reads().stream())
+                        .toList());
+        List<Column> carried = Lists.filter(
+                rows.columns(), column -> graph.width(column) >= Footprint.LONG_TEXT_BYTES && !read.contains(column));
+        double carriedBytes = rows.count() * graph.rowBytes(carried);
+        long needed = Footprint.ofSort(
+                (long) rows.count(),
+                (long) (rows.count() * heldRowBytes(rows.columns()) - carriedBytes),
+                (long) carriedBytes,
+                window.calls().stream()
+                        .anyMatch(call -> !call.call().arguments().isEmpty()));
+        return sizing.partitions(sizing.hedged(rows), graph.bytes(rows), (double) needed);
+    }
+
+    /** The same for an aggregate, which holds a table of so many groups. */
+    int partitionsToGroup(Rows rows, Rel.Aggregate aggregate, double groups) {
+        double table =
+                Math.min(groups, rows.count()) * (heldRowBytes(aggregate.columns()) + Footprint.TABLE_BYTES_PER_GROUP);
+        return sizing.partitions(sizing.hedged(rows), graph.bytes(rows), Footprint.GROWING_TABLE * table);
+    }
+
+    /** In memory the narrowest number takes a long. */
+    private double heldRowBytes(List<Column> columns) {
+        return columns.stream()
+                .mapToDouble(column -> Math.max(Long.BYTES, graph.width(column)))
+                .sum();
     }
 
     /** Whether one task would need several times its memory to hold them. */

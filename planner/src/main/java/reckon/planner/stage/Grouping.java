@@ -39,7 +39,9 @@ final class Grouping {
 
     /** An exchange of the rows, which are those of the operator's first input or a summary of them. */
     Rows regroup(Rows rows, List<Column> keys, Rel operator) {
-        int partitions = exchanges.partitions(rows);
+        int partitions = operator instanceof Rel.Aggregate aggregate
+                ? exchanges.partitionsToGroup(rows, aggregate, estimator.rows(aggregate))
+                : exchanges.partitions(rows);
         if (partitions == 1 || keys.isEmpty()) {
             return exchanges.hash(rows, List.of(), 1);
         }

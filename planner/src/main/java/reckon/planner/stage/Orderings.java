@@ -76,7 +76,7 @@ final class Orderings {
 
     /** @param numbers whether a series is drawn from its result */
     Placed window(Rel.Window window, Rows input, boolean numbers) {
-        int partitions = exchanges.partitions(input);
+        int partitions = exchanges.partitionsToSort(input, window);
         boolean small = partitions <= MOST_HASHED_WINDOW_PARTITIONS;
         boolean stays = !context.hasBarriers()
                 && context.grouping().isGrouped(input, window.keys())

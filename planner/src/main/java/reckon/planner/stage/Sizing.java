@@ -1,6 +1,7 @@
 package reckon.planner.stage;
 
 import reckon.plan.Edge;
+import reckon.plan.cost.Footprint;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
@@ -35,7 +36,7 @@ final class Sizing {
     /** In a single wave, the task of a lost worker would double the stage's time unless some slots are free. */
     private static final int SLOTS_FOR_EACH_FREE_ONE = 64;
     /** A task holds its input and what it makes of it, in vectors that are wider than pages, and hashing is uneven. */
-    private static final double MEMORY_PER_PARTITION_BYTE = 10;
+    private static final double MEMORY_PER_PARTITION_BYTE = 2 / Footprint.OPERATORS_SHARE;
 
     private static final double MEMORY_PER_BROADCAST_BYTE = 6;
     /** What a block takes at its producer and its consumer, even without rows. It cannot go to disk. */
@@ -55,13 +56,18 @@ final class Sizing {
     }
 
     int partitions(double rows, double bytes) {
+        return partitions(rows, bytes, 0);
+    }
+
+    /** @param operatorBytes what their operator would need for all of them, by its {@link Footprint} */
+    int partitions(double rows, double bytes, double operatorBytes) {
         if (options.rowsPerTask() > 0) {
             return forced(rows);
         }
         double worthTheirCost = Math.sqrt(rows * ROW_SECONDS / PARTITION_SECONDS);
         int forSpeed = Math.min(wholeWaves(Math.min(rows / LEAST_ROWS_PER_TASK, worthTheirCost)), mostForSpeed());
-        double forMemory = Math.ceil(
-                bytes * MEMORY_PER_PARTITION_BYTE / (double) options.cluster().memoryBytesPerSlot());
+        double forMemory = Math.ceil(Math.max(bytes * MEMORY_PER_PARTITION_BYTE, Footprint.ofSlots(operatorBytes))
+                / (double) options.cluster().memoryBytesPerSlot());
         if (forMemory <= forSpeed) {
             return forSpeed;
         }

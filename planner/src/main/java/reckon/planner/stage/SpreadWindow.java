@@ -3,6 +3,7 @@ package reckon.planner.stage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -10,6 +11,7 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.planner.Rule;
 
 /**
  * Runs a window on all workers, however its rows are spread over its keys.
@@ -24,6 +26,14 @@ import reckon.plan.Type;
  * arithmetic.
  */
 final class SpreadWindow {
+    /** Of a range's share, what the rows that no cut can part may hold. */
+    private static final double MOST_SHARES_OF_PEERS = 0.5;
+
+    /** No sample of the input rules out a smaller share than that of so many ranges, and one task can take it. */
+    private static final int MOST_JUDGED_RANGES = 400;
+
+    private static final double MOST_MEAN_PEERS = 2;
+
     private final Context context;
     private final Graph graph;
 
@@ -57,10 +67,44 @@ final class SpreadWindow {
         if (early.isPresent()) {
             return place(input, input, order, Cuts.ofSample(context, early.get(), order, ranges), what);
         }
+        if (hasFewPeers()) {
+            return placeByPeers(input, what);
+        }
         List<Assignment> tags = tags(SortKey.columnsOf(order));
         List<SortKey> withTags = Lists.join(order, Lists.map(tags, tag -> SortKey.ascending(tag.column())));
         Rows tagged = graph.map(input, rows -> Rel.Project.extend(rows, tags));
         return place(input, tagged, withTags, Cuts.of(context, tagged, withTags, ranges), what);
+    }
+
+    /** Whether the input's sample shows that no cut need part rows that are equal on the keys and the order. */
+    private boolean hasFewPeers() {
+        List<Column> columns = SortKey.columnsOf(peerOrder);
+        double share = MOST_SHARES_OF_PEERS / Math.min(ranges, MOST_JUDGED_RANGES);
+        return context.options().enabled(Rule.CUT_BETWEEN_PEERS)
+                && !context.hasBarriers()
+                && !columns.isEmpty()
+                && Stream.concat(Stream.of(columns), columns.stream().map(List::of))
+                        .anyMatch(some -> context.estimator().showsNoKeyAbove(window.input(), some, share));
+    }
+
+    /**
+     * Such cuts need no other column, so they may come from a scan of their own before the rows do. And a later window in the
+     * same order can stay in their ranges, however it breaks its ties.
+     */
+    private Rows placeByPeers(Rows input, String what) {
+        List<Column> columns = SortKey.columnsOf(peerOrder);
+        boolean seldomRepeat =
+                input.count() <= MOST_MEAN_PEERS * context.estimator().distinct(window.input(), columns);
+        Rows sample = UpstreamSample.of(context, input, columns, ranges, seldomRepeat);
+        Rows cuts = Cuts.ofSample(context, sample, peerOrder, ranges);
+        Rows routed = Cuts.assign(context, input, peerOrder, cuts, range);
+        List<Assignment> cells = Lists.map(cell, column -> new Assignment(column, range.ref()));
+        List<SortKey> tail = peerOrder.subList(Lists.distinct(window.keys()).size(), peerOrder.size());
+        return rank(
+                input,
+                cells.isEmpty() ? routed : graph.map(routed, rows -> Rel.Project.extend(rows, cells)),
+                new Ranges(cuts, Ranges.CutKeys.SPLIT, Lists.map(tail, Ranges.Sorted::of)),
+                what);
     }
 
     /**
@@ -82,8 +126,13 @@ final class SpreadWindow {
 
     private Rows place(Rows input, Rows tagged, List<SortKey> order, Rows cuts, String what) {
         Rows routed = graph.inOrderTo("route", () -> route(tagged, order, cuts));
+        return rank(input, routed, new Ranges(cuts, Ranges.CutKeys.SPLIT, null), what);
+    }
+
+    private Rows rank(Rows input, Rows routed, Ranges layout, String what) {
+        Rows cuts = layout.cuts();
         List<Column> keys = Lists.distinct(window.keys());
-        Rows received = send(routed, keys, new Ranges(cuts, Ranges.CutKeys.SPLIT, null));
+        Rows received = send(routed, keys, layout);
         double count = ranges * (keys.isEmpty() ? 1.0 : 2.0) * (cell.isEmpty() ? 1 : 2);
         var pieces = new WindowPieces(
                 context,

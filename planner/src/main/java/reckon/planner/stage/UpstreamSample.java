@@ -34,6 +34,11 @@ final class UpstreamSample {
 
     /** In one task, with the given columns. It is of the rows themselves if no earlier ones can stand for them. */
     static Rows of(Context context, Rows rows, List<Column> columns, int ranges) {
+        return of(context, rows, columns, ranges, false);
+    }
+
+    /** @param seldomRepeat see {@link Context#sample} */
+    static Rows of(Context context, Rows rows, List<Column> columns, int ranges, boolean seldomRepeat) {
         return Optional.of(rows)
                 .filter(all -> all.parts().size() == 1)
                 .flatMap(all -> originOf(all.only(), columns))
@@ -42,8 +47,8 @@ final class UpstreamSample {
                 .flatMap(origin -> thinned(context, origin, rows, ranges))
                 .map(thinned ->
                         context.graph().map(thinned.rows(), part -> Build.rename(part, thinned.columns(), columns)))
-                .map(thinned -> context.sample(thinned, columns, ranges))
-                .orElseGet(() -> context.sample(rows, columns, ranges));
+                .map(thinned -> context.sample(thinned, columns, ranges, seldomRepeat))
+                .orElseGet(() -> context.sample(rows, columns, ranges, seldomRepeat));
     }
 
     private static Optional<Origin> originOf(Node last, List<Column> wanted) {
@@ -63,7 +68,7 @@ final class UpstreamSample {
                 if (node.work() instanceof Node.Work.Operator(Rel.Project project)) {
                     Map<Column, Column> sources = Build.sources(project.assignments());
                     if (!sources.keySet().containsAll(columns)) {
-                        break;
+                        return computedOnScan(path, atEndOfPath);
                     }
                     columns = Lists.map(columns, sources::get);
                 }
@@ -78,6 +83,15 @@ final class UpstreamSample {
             }
         }
         return Optional.empty();
+    }
+
+    /** Columns that the path's last projection computes can be sampled only if that runs straight on the scan. */
+    private static Optional<Origin> computedOnScan(List<Node> path, List<Column> columns) {
+        List<Node> nodes = new ArrayList<>(path);
+        while (nodes.getLast().isRowByRow()) {
+            nodes.add(nodes.getLast().inputs().getFirst());
+        }
+        return nodes.getLast().isScan() ? Optional.of(new Origin(nodes.reversed(), columns)) : Optional.empty();
     }
 
     /** Whether the second is a sieve of the keys that pass the filter, so that the filter keeps much the same rows. */
@@ -137,8 +151,19 @@ final class UpstreamSample {
         return Optional.of(new Thinned(graph.repeat(above, Rows.of(node), share), origin.columns()));
     }
 
-    /** By name, since projections on the way give a column new ids. */
+    /** Whether the sampled columns are made from it. */
     private static boolean isRead(Column scanned, Origin origin) {
-        return origin.columns().stream().anyMatch(column -> column.name().equals(scanned.name()));
+        List<Column> read = origin.columns();
+        for (Node node : origin.nodes().reversed()) {
+            if (node.work() instanceof Node.Work.Operator(Rel.Project project)) {
+                List<Column> made = read;
+                read = project.assignments().stream()
+                        .filter(assignment -> made.contains(assignment.column()))
+                        .flatMap(assignment -> assignment.value().reads().stream())
+                        .distinct()
+                        .toList();
+            }
+        }
+        return read.contains(scanned);
     }
 }

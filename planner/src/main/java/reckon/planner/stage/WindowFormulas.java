@@ -375,12 +375,18 @@ final class WindowFormulas {
 
     /** The local calls that need the piece in order. They run together, so that they put identical rows in one order. */
     List<WindowCall> local() {
-        return Lists.filter(local, call -> !isTotal(call));
+        return Lists.filter(local, call -> !runsApart(call));
     }
 
     /** The local calls over the whole piece. Apart from the others, they leave those to the faster ranking operator. */
     List<WindowCall> localTotals() {
-        return Lists.filter(local, WindowFormulas::isTotal);
+        return Lists.filter(local, this::runsApart);
+    }
+
+    /** A second operator holds the rows a second time, and a count is never a reason to leave the faster one. */
+    private boolean runsApart(WindowCall call) {
+        return isTotal(call)
+                && !(call.function().equals("count_star") && !local.stream().allMatch(WindowFormulas::isTotal));
     }
 
     List<AggregateCall> summaries() {
