@@ -119,7 +119,7 @@ final class SplitBundler {
         return Math.max(1, stored.bytesOf(file)) / STORED_BYTES_A_SECOND;
     }
 
-    /** So many single pieces, evenly spaced over all files, in about so many tasks. All pieces, if there are no more. */
+    /** So many single pieces or stored entries, evenly spaced over all files, in about so many tasks. All pieces, if there are no more. */
     List<List<Split>> evenlySpread(int wanted, int tasks) {
         long pieces = files.stream().mapToLong(Source.PinnedFile::pieces).sum();
         double stride = Math.max(1, (double) pieces / wanted);
@@ -129,14 +129,27 @@ final class SplitBundler {
             for (long next;
                     (next = (long) ((picked.size() + 0.5) * stride))
                             < first + files.get(file).pieces(); ) {
-                picked.add(new Split(file, (int) (next - first), (int) (next - first) + 1));
+                picked.add(around(file, (int) (next - first)));
             }
         }
-        int perTask = Math.max(1, Math.ceilDiv(picked.size(), tasks));
-        List<List<Split>> bundles = Lists.grouped(picked, split -> holdersOf(split.file())).stream()
+        List<Split> distinct = Lists.distinct(picked);
+        int perTask = Math.max(1, Math.ceilDiv(distinct.size(), tasks));
+        List<List<Split>> bundles = Lists.grouped(distinct, split -> holdersOf(split.file())).stream()
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(perTask)))
                 .toList();
         return bundles.isEmpty() ? List.of(List.of()) : bundles;
+    }
+
+    /** A stored entry is far quicker to read than one piece of its file. */
+    private Split around(int file, int piece) {
+        int first = 0;
+        for (int end : stored.has(file) ? stored.endsOf(file) : List.<Integer>of()) {
+            if (piece < end) {
+                return new Split(file, first, end);
+            }
+            first = end;
+        }
+        return new Split(file, piece, piece + 1);
     }
 
     private List<String> holdersOf(int file) {

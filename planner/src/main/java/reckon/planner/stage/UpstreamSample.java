@@ -144,11 +144,13 @@ final class UpstreamSample {
             return Optional.empty();
         }
         List<List<Split>> tasks = new SplitBundler(source, 0).evenlySpread(PIECES_A_RANGE * ranges, cluster.slots());
+        double picked = tasks.stream().flatMap(List::stream).mapToDouble(split -> split.endPiece() - split.firstPiece()).sum();
+        double read = Math.max(share, picked / Math.max(1, pieces));
         Node node = graph.inOrderTo(
                 "sample",
-                () -> graph.scan(scan, tasks, share * origin.nodes().getFirst().rows()));
+                () -> graph.scan(scan, tasks, read * origin.nodes().getFirst().rows()));
         List<Node> above = origin.nodes().subList(1, origin.nodes().size());
-        return Optional.of(new Thinned(graph.repeat(above, Rows.of(node), share), origin.columns()));
+        return Optional.of(new Thinned(graph.repeat(above, Rows.of(node), read), origin.columns()));
     }
 
     /** Whether the sampled columns are made from it. */

@@ -101,6 +101,16 @@ class SplitBundlerTest {
     }
 
     @Test
+    void aSampleTakesAStoredEntryWhole() {
+        ShelfHints hints = ShelfHints.of(
+                List.of(new ShelfHints.Lot(List.of("a"), 100, 10), new ShelfHints.Lot(List.of(), 0, 0)),
+                new TreeMap<>());
+        Source source = source(List.of(file(4, List.of()), file(4, List.of()))).withHints(hints);
+        assertThat(new SplitBundler(source, 0).evenlySpread(4, 1))
+                .containsExactly(List.of(new Split(0, 0, 4), new Split(1, 1, 2), new Split(1, 3, 4)));
+    }
+
+    @Test
     void aSourceWithoutFilesHasOneEmptyTask() {
         assertThat(new SplitBundler(source(List.of()), 0).bundle(8)).containsExactly(List.of());
     }
