@@ -97,12 +97,23 @@ class WebPageTest {
                     .doesNotContain("<b>", "cannot speak");
             cluster.run(KEY, "CREATE TABLE other AS SELECT 1").expect(2);
             String input = folder.toString();
+            Files.writeString(folder.resolve("bad.csv"), "n\n1\n<i>\n");
+            String summed = "CREATE TABLE p AS SELECT sum(n) AS n FROM read_csv('bad.csv', types = {n: 'INTEGER'})";
+            client.post("/v1/prepare", Map.of("file", "p.sql", "input", input, "sql", summed));
+            assertThat(get(address, "/metrics", token).body())
+                    .contains("reckon_prepare_problems{input=\"" + input + "\",pipeline=\"p.sql\"} 1");
             String endless = "CREATE TABLE w AS SELECT max(hash(range)) FROM range(1000000000000000)";
             client.post("/v1/runs", Map.of("key", "writer", "input", input, "sql", endless));
             String reader = "CREATE TABLE w AS FROM read_parquet('published/*/w/*.parquet', columns = {h: 'UBIGINT'})";
             client.post("/v1/runs", Map.of("key", "reader", "input", input, "sql", reader));
             assertThat(render(address, token, "runs"))
-                    .contains("Refused submissions", "already has a run", "run 'writer', whose tables it reads");
+                    .contains(
+                            "Prepared",
+                            "0 of 1",
+                            "&lt;i&gt;",
+                            "Refused submissions",
+                            "already has a run",
+                            "run 'writer', whose tables it reads");
             assertThat(render(address, token, "workers")).containsPattern(victim + "</td><td><span class=\"lost\">");
         }
     }

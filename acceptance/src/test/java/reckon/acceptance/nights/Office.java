@@ -28,6 +28,7 @@ import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
+import reckon.plan.Installation;
 import reckon.plan.ReckonException;
 import reckon.s3.LocalS3;
 import reckon.sql.Sql;
@@ -228,6 +229,14 @@ final class Office {
                 .flatMap(List::stream)
                 .map(word -> word.toString().replace("$own", own))
                 .toArray());
+    }
+
+    /** For a command that goes on until it is stopped. */
+    Process start(Object... words) throws IOException {
+        List<String> command = Stream.concat(Stream.of(words), Stream.of("--cluster", cluster.folder()))
+                .map(Object::toString)
+                .toList();
+        return Installation.reckon(List.of(), command).redirectErrorStream(true).start();
     }
 
     Path file(String sql) throws IOException {

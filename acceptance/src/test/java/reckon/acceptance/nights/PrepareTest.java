@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.rows;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import reckon.acceptance.cluster.Reckon;
 import reckon.s3.LocalS3;
@@ -68,6 +71,51 @@ class PrepareTest {
         JsonNode night = office.publish("night", NIGHT, "input", bucket);
         assertThat(night.path("reused_files").asInt()).isEqualTo(2);
         assertAsDuckDb(office, night);
+    }
+
+    @Test
+    @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aWatchBeginsBeforeTheFirstFileAndGoesOnBesideTheNight(Office office) throws IOException {
+        Process watch = office.start("prepare", office.file(NIGHT), "--input", office.input, "--watch", "--every", 1);
+        try (BufferedReader lines = watch.inputReader()) {
+            assertThat(lines.readLine()).startsWith("Waiting: ").contains("events/*.parquet");
+            deliver(office, 0, 3);
+            assertThat(lines.lines().anyMatch(line -> line.startsWith("3 of 3 files prepared")))
+                    .isTrue();
+            deliver(office, 3, 5);
+            JsonNode night = office.publish("night", NIGHT);
+            assertThat(night.path("reused_files").asInt()).isBetween(3, 5);
+            assertAsDuckDb(office, night);
+            assertThat(lines.lines().anyMatch(line -> line.startsWith("5 of 5 files prepared")))
+                    .isTrue();
+        } finally {
+            watch.destroyForcibly();
+        }
+    }
+
+    @Test
+    void stagesAreSizedByTheCountOfThePreparedRows(Office office) throws IOException {
+        // A sample is the start of each file, where no row passes.
+        office.write(
+                "events/0.parquet",
+                "SELECT i AS shipment, if(i >= 90000, 7, i % 2 * 9) AS kind, 1 AS customer, i AS cents, md5(i::VARCHAR) AS note FROM range(100000) t(i)");
+        awaitTick(office, 0);
+        assertThat(expectedRows(office)).isLessThan(5_000);
+        prepare(office, NIGHT).expect(0);
+        assertThat(expectedRows(office)).isBetween(9_999L, 10_000L);
+    }
+
+    private static long expectedRows(Office office) throws IOException {
+        return office.call(List.of("explain", office.file(NIGHT), "--input", office.input, "--json"))
+                .expect(0)
+                .json()
+                .path("operators")
+                .valueStream()
+                .filter(operator -> operator.path("operator").asString().equals("filter on kind"))
+                .findFirst()
+                .orElseThrow()
+                .path("rows")
+                .asLong();
     }
 
     @Test
@@ -170,9 +218,13 @@ class PrepareTest {
         for (int file = first; file < end; file++) {
             write(office, file, 1);
         }
-        // A file is stored only once its folder's clock has moved on.
+        awaitTick(office, end - 1);
+    }
+
+    /** A file is stored only once its folder's clock has moved on. */
+    private static void awaitTick(Office office, int file) throws IOException {
         FileTime last =
-                (FileTime) Files.getAttribute(office.input.resolve("events/" + (end - 1) + ".parquet"), "unix:ctime");
+                (FileTime) Files.getAttribute(office.input.resolve("events/" + file + ".parquet"), "unix:ctime");
         while (System.currentTimeMillis() < last.toMillis() + 100) {
             Thread.onSpinWait();
         }

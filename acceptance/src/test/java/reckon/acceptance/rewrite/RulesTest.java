@@ -216,9 +216,7 @@ class RulesTest {
 
     @Test
     void aFilterThatCanRaiseHasASafeCopyBelowAJoinThatMultipliesItsRows() {
-        // The second scan leaves the source without a stable filter, which would be there whatever it saves.
-        String sql = "SELECT a.shipment FROM e a JOIN %s b USING (customer) WHERE abs(a.amount) >= 0.5"
-                + " UNION ALL SELECT leg FROM read_parquet('events/*.parquet')";
+        String sql = "SELECT a.shipment FROM e a JOIN %s b USING (customer) WHERE abs(a.amount) >= 0.5";
         assertThat(rewrites.check(Rule.MOVE_FILTERS, sql.formatted("(SELECT region AS customer FROM c)"))
                         .filtersOn(Rel.Scan.class))
                 .anyMatch(filter -> filter.contains("try(abs(amount)"));

@@ -144,7 +144,10 @@ final class UpstreamSample {
             return Optional.empty();
         }
         List<List<Split>> tasks = new SplitBundler(source, 0).evenlySpread(PIECES_A_RANGE * ranges, cluster.slots());
-        double picked = tasks.stream().flatMap(List::stream).mapToDouble(split -> split.endPiece() - split.firstPiece()).sum();
+        double picked = tasks.stream()
+                .flatMap(List::stream)
+                .mapToDouble(split -> split.endPiece() - split.firstPiece())
+                .sum();
         double read = Math.max(share, picked / Math.max(1, pieces));
         Node node = graph.inOrderTo(
                 "sample",

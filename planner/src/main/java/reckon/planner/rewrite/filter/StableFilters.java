@@ -63,11 +63,12 @@ public final class StableFilters {
         }
     }
 
-    /** A lenient copy of a term that can raise would be tested beside the term itself, on every night. */
+    /** Nor does it keep their lenient copies, which every night would test beside the terms themselves, whatever they save. */
     private static Expr withoutRaising(Expr predicate) {
         return Expr.and(predicate.conjuncts().stream()
                 .takeWhile(term -> !Raising.callsError(term))
-                .filter(term -> !Raising.canRaise(term))
+                .filter(term -> !Raising.canRaise(term)
+                        && Raising.readInsideTry(term).findAny().isEmpty())
                 .toList());
     }
 

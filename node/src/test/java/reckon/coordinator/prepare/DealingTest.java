@@ -1,0 +1,88 @@
+package reckon.coordinator.prepare;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reckon.coordinator.prepare.SourceFiles.State;
+import reckon.input.stored.StoredFiles;
+import reckon.plan.Format;
+import reckon.plan.Lists;
+import reckon.plan.Pinning;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.task.Preparation;
+import reckon.work.Shelf;
+
+class DealingTest {
+    private static final int FILES = 200;
+
+    private final Source source = new Source(
+            new SourceSpec.Files(Format.PARQUET, List.of("*"), new TreeMap<>()),
+            List.of(),
+            IntStream.range(0, FILES)
+                    .mapToObj(file -> new Source.PinnedFile("f" + file, 20_000_000, "", 1000, 1, List.of()))
+                    .toList(),
+            new Pinning.Delivered(
+                    new Pinning.Index(
+                            List.of(), "0".repeat(13 * FILES), null, false, false, new Pinning.Copies("", "")),
+                    List.of(),
+                    false));
+    private final SourceFiles files = new SourceFiles(source, StoredFiles.find(Shelf.none(), "/", source), Set.of());
+    private final List<Source.PinnedFile> stored = new CopyOnWriteArrayList<>();
+
+    @Test
+    void whatADeadOrBusyWorkerGivesBackIsPreparedOnceByAnother() {
+        Dealing.deal(
+                files,
+                List.of(
+                        _ -> Optional.empty(),
+                        _ -> refuse(),
+                        _ -> Optional.of(List.of()),
+                        batch -> store(batch, 1),
+                        batch -> store(batch, FILES)),
+                () -> false);
+        assertThat(stored).containsExactlyInAnyOrderElementsOf(source.files());
+        assertThat(files.states()).containsOnly(State.STORED);
+    }
+
+    @Test
+    void atTheEndOfItsTimeTheRestStaysPending() {
+        AtomicBoolean isOver = new AtomicBoolean();
+        Dealing.deal(
+                files,
+                List.of(batch -> {
+                    isOver.set(true);
+                    return store(batch, 3);
+                }),
+                isOver::get);
+        assertThat(files.filesIn(State.STORED)).containsExactly(0, 1, 2);
+        assertThat(files.filesIn(State.PENDING)).hasSize(FILES - 3);
+    }
+
+    @Test
+    void aFailureOfEveryWorkerIsThePasses() {
+        assertThatThrownBy(() -> Dealing.deal(files, List.of(_ -> refuse(), _ -> refuse()), () -> false))
+                .hasMessage("the shelf is full");
+    }
+
+    private Optional<List<Preparation.Outcome>> store(Source batch, int most) {
+        List<Integer> done =
+                IntStream.range(0, Math.min(most, batch.files().size())).boxed().toList();
+        stored.addAll(Lists.map(done, batch.files()::get));
+        return Optional.of(
+                Lists.map(done, file -> new Preparation.Outcome(file, Preparation.State.STORED, 1, 1, 1, "", null)));
+    }
+
+    private static Optional<List<Preparation.Outcome>> refuse() {
+        throw new ReckonException(ReckonException.Kind.TRANSIENT, "the shelf is full");
+    }
+}
