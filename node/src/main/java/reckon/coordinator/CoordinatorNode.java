@@ -3,12 +3,14 @@ package reckon.coordinator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
@@ -56,6 +58,9 @@ import reckon.web.WebPage;
 /** One coordinator: a member of the ledger, the API, and a {@link Leadership} for each term that it leads. */
 public final class CoordinatorNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+    /** The rehearsal only saves time, so on a busy machine a start does not wait for its end. */
+    private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(20);
 
     private static final int LARGE_CLUSTER_WORKERS = 32;
 
@@ -112,11 +117,13 @@ public final class CoordinatorNode implements AutoCloseable {
         firstLook = new FirstLook(majority, founding, () -> wiring.commitHost(0));
         Thread rehearsal = startRehearsal(
                 scratch.resolve("rehearsal"), folder -> Rehearsal.plan(folder, () -> majority.otherLeader() != null));
+        long rehearsedBy = System.nanoTime() + LONGEST_WARM_UP.toNanos();
+        BooleanSupplier warmingUp = () -> rehearsal.isAlive() && System.nanoTime() - rehearsedBy < 0;
         transport.start();
         List<Route> routes = new ArrayList<>(WebPage.routes());
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
         Supplier<Publisher> publisher = () -> leader.get().publisher();
-        routes.addAll(new StatusApi(config, majority, warehouse, leader, rehearsal::isAlive).routes());
+        routes.addAll(new StatusApi(config, majority, warehouse, leader, warmingUp).routes());
         routes.addAll(new CoordinatorApi(majority, opened, warehouse, leader).routes());
         RecordedAnswers answers = new RecordedAnswers(majority);
         new IndexApi(majority, opened, () -> leader.get().claims())

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
@@ -65,8 +66,17 @@ public final class LocalS3 {
     }
 
     /** Skips the test if MinIO is not installed. */
-    public static synchronized LocalS3 shared() throws IOException {
-        Path program = Tool.MINIO.require();
+    public static LocalS3 shared() throws IOException {
+        return startOnce(Tool.MINIO.require());
+    }
+
+    /** For a fixture that can do without it. */
+    public static Optional<LocalS3> ifInstalled() throws IOException {
+        Optional<Path> program = Tool.MINIO.program();
+        return program.isEmpty() ? Optional.empty() : Optional.of(startOnce(program.get()));
+    }
+
+    private static synchronized LocalS3 startOnce(Path program) throws IOException {
         if (shared == null) {
             shared = new LocalS3(program);
         }

@@ -56,8 +56,11 @@ public enum Tool {
 
     /** For a fixture that can do without it. */
     public boolean isPresent() {
-        return !Boolean.getBoolean("without.tools")
-                && FOUND.computeIfAbsent(this, Tool::find).isPresent();
+        return program().isPresent();
+    }
+
+    public Optional<Path> program() {
+        return Boolean.getBoolean("without.tools") ? Optional.empty() : FOUND.computeIfAbsent(this, Tool::find);
     }
 
     private Optional<Path> find() {

@@ -20,7 +20,6 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
-import org.opentest4j.TestAbortedException;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.api.ApiJson;
@@ -257,11 +256,7 @@ final class Office {
             }
 
             private static List<String> withStore() throws IOException {
-                try {
-                    return LocalS3.shared().wrapper();
-                } catch (TestAbortedException notInstalled) {
-                    return List.of();
-                }
+                return LocalS3.ifInstalled().map(LocalS3::wrapper).orElse(List.of());
             }
 
             @Override
