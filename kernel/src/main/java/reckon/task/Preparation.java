@@ -89,7 +89,8 @@ public final class Preparation {
                 shelf.scope().timeZone(),
                 Scanner.readableFolders(root),
                 Slot.DISABLED_OPTIMIZERS);
-        keeper = new RowKeeper(shelf, root, source, scratch, Mark.NONE, LEAST_SAVING, this::note);
+        keeper = new RowKeeper(
+                shelf, root, source, scratch, Mark.NONE, new RowKeeper.Limits(LEAST_SAVING, memoryBytes), this::note);
     }
 
     /**

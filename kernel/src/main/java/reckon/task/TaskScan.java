@@ -69,7 +69,13 @@ final class TaskScan implements BatchStream {
 
     private BatchStream storing(Shelf shelf, StableUse use, List<Split> splits, Mark mark) {
         RowKeeper own = new RowKeeper(
-                shelf, attempt.rootOf(scan.source()), source, task.slot().scratch(), mark, LEAST_SAVING, this::judge);
+                shelf,
+                attempt.rootOf(scan.source()),
+                source,
+                task.slot().scratch(),
+                mark,
+                new RowKeeper.Limits(LEAST_SAVING, task.budget().limitBytes() / 2),
+                this::judge);
         keeper = own;
         Scanner all = open(splits, use.columns(), Lists.map(filters, filter -> Filters.watched(filter, own::stop)));
         all.tell(own);

@@ -1,12 +1,16 @@
 package reckon.work;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -43,8 +47,14 @@ final class Requests {
     }
 
     static <R> R await(Future<R> answer) {
+        return awaitWithin(Duration.ofNanos(Long.MAX_VALUE), answer).orElseThrow();
+    }
+
+    static <R> Optional<R> awaitWithin(Duration patience, Future<R> answer) {
         try {
-            return answer.get();
+            return Optional.of(answer.get(patience.toNanos(), TimeUnit.NANOSECONDS));
+        } catch (TimeoutException late) {
+            return Optional.empty();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         } catch (InterruptedException e) {

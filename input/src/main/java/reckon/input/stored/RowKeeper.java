@@ -33,6 +33,12 @@ public final class RowKeeper implements Scanner.Listener {
         UNFIT
     }
 
+    /**
+     * @param leastSaving how many times smaller than what was read the rows must be
+     * @param memoryBytes for one split's rows, which it holds twice for a moment
+     */
+    public record Limits(int leastSaving, long memoryBytes) {}
+
     /** @param bytes on the shelf */
     public record Kept(Split split, Verdict verdict, long rows, long bytes, long fetchedBytes) {}
 
@@ -40,6 +46,7 @@ public final class RowKeeper implements Scanner.Listener {
     private final RowNames names;
     private final Bundle bundle;
     private final int leastSaving;
+    private final long mostBytes;
     private final Consumer<Kept> onSplit;
     private final Instant start = Instant.now();
     private List<byte[]> pages = new ArrayList<>();
@@ -48,15 +55,12 @@ public final class RowKeeper implements Scanner.Listener {
     private @Nullable Verdict refusal;
     private boolean hasStopped;
 
-    /**
-     * To be made before the scan opens a file.
-     *
-     * @param leastSaving how many times smaller than what was read the rows must be
-     */
+    /** To be made before the scan opens a file. */
     public RowKeeper(
-            Shelf shelf, String root, Source source, Path scratch, Mark mark, int leastSaving, Consumer<Kept> onSplit) {
+            Shelf shelf, String root, Source source, Path scratch, Mark mark, Limits limits, Consumer<Kept> onSplit) {
         this.source = source;
-        this.leastSaving = leastSaving;
+        leastSaving = limits.leastSaving();
+        mostBytes = Math.min(limits.memoryBytes() / 2, StoredSplit.MOST_BYTES - SLACK_BYTES);
         this.onSplit = onSplit;
         names = new RowNames(shelf, root, source);
         bundle = shelf.create(names.group(), scratch, mark);
@@ -77,7 +81,7 @@ public final class RowKeeper implements Scanner.Listener {
         bytes += pages.getLast().length;
         Source.PinnedFile file = source.files().get(split.file());
         double inputBytes = (double) file.bytes() * inputRows / Math.max(1, file.rows());
-        if (bytes > StoredSplit.MOST_BYTES - SLACK_BYTES || bytes > inputBytes / leastSaving + SLACK_BYTES) {
+        if (bytes > mostBytes || bytes > inputBytes / leastSaving + SLACK_BYTES) {
             refuse(Verdict.TOO_LARGE);
         }
     }

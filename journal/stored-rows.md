@@ -1,0 +1,62 @@
+# Stored rows and facts, as built
+
+[The design](stored-work.md) was made by reading. This entry says what building changed, and what was measured. Sums are marked as **arithmetic**.
+
+## What changed, and why
+
+| The design had | It became | Because |
+|---|---|---|
+| The shelf in `WAREHOUSE/.reckon/work/` | `WAREHOUSE.work/`, beside it | On S3 the records are listed by prefix, `hasTraces` takes any name there for use, and backups copy them. A sibling needed no change to any of those, nor to earlier releases. It costs a right on one more prefix. |
+| Two objects a bundle | One, whose name says where its index begins | Half the writes, no order between them, and a listing gives ages and sizes. |
+| An entry for each piece | An entry for each split, named by its first piece | A scan knows no piece's end, and a hash of what it read exists only for a split. Entries by piece would have tripled the index and the run's record. A large file becomes a chain, which the planner cuts only at its links. |
+| The planner decides whether storing is cheap | The task does, by the bytes that it has encoded | An estimate can be far off, and a count cannot. A scan that shrinks too little wastes about one batch of each of three files. |
+| `Source.version`, set at admission | A function of the source | The pinning already has the stamps, as a sum of hashes. |
+| A file is "some seconds old" | 50 ms, or 2 s where times are whole seconds | The risk is one tick of the folder's clock. Seconds would have made a first run store nothing of a file that had just come. |
+| Facts for CSV | None | A file's layout is that of a voter in its share of the listing, so it is no fact of that file. |
+| Hints are enough | A bundle's name also has a mark of its run and task | See below. |
+
+**Hints are as old as the plan.** Checkpoints leave out a scan whose rows are on the shelf. But a task that ran again after its worker was lost knew only the bundles from before admission, and read
+the files again. Three ways were weighed:
+
+| Way | Against it |
+|---|---|
+| The leader passes on the bundle from the first report | It is lost with the leader, in the very night that matters. |
+| Each task lists its own mark | 40 listings a second from 128 slots (arithmetic), and a round trip before every scan. |
+| **A worker lists its run's bundles, at most every 2 s** | It misses what is newer. It waits 1 s at most, and only for a task with 8 MB that has no hint. |
+
+**Facts come a few at a time.** `prepare --watch` would leave a bundle for each pass, thousands in three days, and a new leader reads every index. So a writer joins a group's bundles of under 1 MB
+once there are 17. A reader at that moment may miss them, and opens those files again. Rows are never joined, since plans name their bundles.
+
+**A verified checksum is only a name.** The name has the checksum, so the index answers and no entry is read. A mismatch is never stored, and is found and worded as before.
+
+**A first survey also goes through its facts.** A fact has each column's share of the bytes in 16 bits. Otherwise the second run would have had slightly other estimates than the first.
+
+## What is left as it was
+
+- Admission still takes its sample from eight files. That overlaps binding, and was waited for 4 to 23 ms of a 10 s admission. Its places move with every late file, so stored samples would miss at the close.
+- CSV's verdict on a line that may be a total or a note depends on the rows that pass around it, and so on the filter and the split. Stored rows keep the verdict of the scan that stored them. Refusing to store
+  such files would have shut out every file with a trailer.
+- Stored rows move splits, so the last bits of a statistic over a window's frame can differ, as between any two plans.
+- The hard night gains only facts. Partitioned rows and an early dedup were not tried.
+
+## The test of stories
+
+`StoriesTest` makes 16 kinds of change in a seed's order, damages the shelf, prepares, lets a preparation die, and moves the splits. Each run must have the reference's rows, and the error and the record of a run without a shelf.
+Fourteen shelves live through the same story. The names of thirteen lack one part each, and each of those must go wrong:
+
+| Left out | Shown by |
+|---|---|
+| The stable scan; its filter; its columns | Another variable; another column or a widened type |
+| The stamp of rows | A correction with the same size, footer and time: 227 wrong rows |
+| The first piece | Moved splits: 304 rows missing |
+| The pin, its layout, its dialect; the time zone | Another `nullstr`; one text in two zones |
+| The stamp and the options of a survey | A small file corrected; `binary_as_string` |
+| The stamp and the checksum of a verification | A correction under the old list; a wrong list |
+
+**The design's guess that every part can be shown was wrong.** In a folder the stamp has the inode, so it also tells the place, path, size and time. Nine parts matter only where ETags of different objects are equal.
+Twelve more keep apart what gives the same rows, or change only together with another part in these stories. The test lists both sets, and fails for a new part that is in none.
+The mutant that stores a sieved scan was not built.
+
+`RandomPipelinesTest` runs its pipelines with one shelf for all, while files are rewritten, added and withdrawn. Of 200 seeds, 194 of the 249 plans read stored rows, and none differed.
+
+The first run on a cluster failed five times in a row, since the encoder of names knew no `Format`. It still refuses unknown classes, because a guess at their equality could give a wrong row.
