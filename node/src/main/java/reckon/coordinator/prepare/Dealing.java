@@ -105,7 +105,7 @@ final class Dealing {
         } catch (InterruptedException e) {
             throw Parallel.interrupted(e);
         }
-        if (waiting.isEmpty() || isOver.getAsBoolean()) {
+        if (waiting.isEmpty() || isOver.getAsBoolean() || files.givesUp()) {
             return List.of();
         }
         long bytes = Math.clamp(waitingBytes / slots.size(), LEAST_BYTES, MOST_BYTES);

@@ -77,7 +77,7 @@ final class Pass {
             sources.add(new Readiness.Source(
                     PreparedLine.of(each.source).source(),
                     states.size(),
-                    Lists.filter(states, Pass::isPrepared).size(),
+                    Lists.filter(states, State::isPrepared).size(),
                     null));
             each.errors()
                     .forEach((file, error) ->
@@ -98,17 +98,13 @@ final class Pass {
                 count(files, State.FAILED),
                 unreadable.size(),
                 bytesOf(files.values().stream()),
-                bytesOf(files.values().stream().filter(file -> isPrepared(file.state()))),
+                bytesOf(files.values().stream().filter(file -> file.state().isPrepared())),
                 preparable.stream().mapToLong(SourceFiles::storedBytes).sum(),
                 preparable.stream().mapToLong(SourceFiles::fetchedBytes).sum(),
                 Lists.join(sources, others),
                 problems.stream().distinct().limit(MOST_NAMED).toList(),
                 unreadable.stream().limit(MOST_NAMED).toList(),
                 waitingFor);
-    }
-
-    private static boolean isPrepared(State state) {
-        return state == State.KEPT || state == State.STORED;
     }
 
     private static int count(Map<String, Counted> files, State state) {

@@ -19,12 +19,20 @@ final class SourceFiles {
         LARGE,
         ARRIVING,
         PENDING,
-        FAILED
+        FAILED;
+
+        boolean isPrepared() {
+            return this == KEPT || this == STORED;
+        }
     }
+
+    private static final long TELLING_BYTES = 1 << 30;
 
     final Source source;
     private final List<State> states = new ArrayList<>();
     private final SortedMap<Integer, String> errors = new TreeMap<>();
+    private long largeBytes;
+    private long preparedBytes;
     private long storedBytes;
     private long fetchedBytes;
 
@@ -41,6 +49,7 @@ final class SourceFiles {
             } else {
                 states.add(large.contains(pinned) ? State.LARGE : State.PENDING);
             }
+            count(file);
         }
     }
 
@@ -55,9 +64,25 @@ final class SourceFiles {
                     case TOO_LARGE -> State.LARGE;
                     case FAILED -> State.FAILED;
                 });
+        count(file);
         if (outcome.state() == Preparation.State.FAILED) {
             errors.put(file, outcome.message());
         }
+    }
+
+    /** A source's files are alike, so after many whose rows save too little, the others are not read to find that out. */
+    synchronized boolean givesUp() {
+        if (largeBytes < TELLING_BYTES || preparedBytes > largeBytes / 10) {
+            return false;
+        }
+        states.replaceAll(state -> state == State.PENDING ? State.LARGE : state);
+        return true;
+    }
+
+    private void count(int file) {
+        long bytes = source.files().get(file).bytes();
+        largeBytes += states.get(file) == State.LARGE ? bytes : 0;
+        preparedBytes += states.get(file).isPrepared() ? bytes : 0;
     }
 
     /** It has failed only because it is not complete. */

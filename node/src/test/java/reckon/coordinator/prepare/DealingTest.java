@@ -37,7 +37,7 @@ class DealingTest {
                     List.of(),
                     false));
     private final SourceFiles files = new SourceFiles(source, StoredFiles.find(Shelf.none(), "/", source), Set.of());
-    private final List<Source.PinnedFile> stored = new CopyOnWriteArrayList<>();
+    private final List<Source.PinnedFile> read = new CopyOnWriteArrayList<>();
 
     @Test
     void whatADeadOrBusyWorkerGivesBackIsPreparedOnceByAnother() {
@@ -50,7 +50,7 @@ class DealingTest {
                         batch -> store(batch, 1),
                         batch -> store(batch, FILES)),
                 () -> false);
-        assertThat(stored).containsExactlyInAnyOrderElementsOf(source.files());
+        assertThat(read).containsExactlyInAnyOrderElementsOf(source.files());
         assertThat(files.states()).containsOnly(State.STORED);
     }
 
@@ -69,17 +69,27 @@ class DealingTest {
     }
 
     @Test
+    void aSourceThatDoesNotShrinkIsNotReadToItsEnd() {
+        Dealing.deal(files, List.of(batch -> answer(batch, FILES, Preparation.State.TOO_LARGE)), () -> false);
+        assertThat(read).hasSizeLessThan(FILES / 3);
+        assertThat(files.states()).containsOnly(State.LARGE);
+    }
+
+    @Test
     void aFailureOfEveryWorkerIsThePasses() {
         assertThatThrownBy(() -> Dealing.deal(files, List.of(_ -> refuse(), _ -> refuse()), () -> false))
                 .hasMessage("the shelf is full");
     }
 
     private Optional<List<Preparation.Outcome>> store(Source batch, int most) {
+        return answer(batch, most, Preparation.State.STORED);
+    }
+
+    private Optional<List<Preparation.Outcome>> answer(Source batch, int most, Preparation.State state) {
         List<Integer> done =
                 IntStream.range(0, Math.min(most, batch.files().size())).boxed().toList();
-        stored.addAll(Lists.map(done, batch.files()::get));
-        return Optional.of(
-                Lists.map(done, file -> new Preparation.Outcome(file, Preparation.State.STORED, 1, 1, 1, "", null)));
+        read.addAll(Lists.map(done, batch.files()::get));
+        return Optional.of(Lists.map(done, file -> new Preparation.Outcome(file, state, 1, 1, 1, "", null)));
     }
 
     private static Optional<List<Preparation.Outcome>> refuse() {
