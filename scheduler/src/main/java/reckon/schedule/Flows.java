@@ -11,6 +11,9 @@ import reckon.protocol.Result;
 
 /** The rows that the accepted attempts have sent on each edge. */
 final class Flows {
+    /** A shorter task may only have been among the first of its process. */
+    private static final double TELLING_SECONDS = 1;
+
     private record Partition(int edge, int partition) {}
 
     private final long[] rows;
@@ -63,6 +66,30 @@ final class Flows {
                 run.shortOfMemory == null ? null : run.shortOfMemory.id,
                 Lists.map(
                         Lists.filter(run.stages, stage -> stage.multiplies && !stage.isComplete()), stage -> stage.id),
-                scratch.values().stream().reduce(ScratchUse.NONE, ScratchUse::plus));
+                scratch.values().stream().reduce(ScratchUse.NONE, ScratchUse::plus), slowness(run));
+    }
+
+    /** A task that is still running has taken at least so long. */
+    private static double slowness(Run run) {
+        double[] runningSeconds = new double[run.stages.size()];
+        int[] running = new int[run.stages.size()];
+        for (Attempt attempt : run.live) {
+            if (!attempt.restores && attempt.startedMillis >= 0) {
+                runningSeconds[attempt.task.stage.id] += (double) attempt.workedMillis(run.now) / 1000;
+                running[attempt.task.stage.id]++;
+            }
+        }
+        double planned = 0;
+        double taken = 0;
+        for (StageState stage : run.stages) {
+            double estimate = Math.max(stage.stage.taskSeconds(), 0.001);
+            double seconds = stage.finished > 0
+                    ? stage.times.usualSeconds()
+                    : runningSeconds[stage.id] / Math.max(1, running[stage.id]);
+            int tasks = stage.finished + running[stage.id];
+            planned += tasks * estimate;
+            taken += tasks * (seconds < TELLING_SECONDS ? estimate : Math.max(estimate, seconds));
+        }
+        return planned == 0 ? 1 : taken / planned;
     }
 }

@@ -244,7 +244,7 @@ class ReviserTest {
                 Lists.map(made.edges(), change),
                 null,
                 List.of(),
-                made.scratch());
+                made.scratch(), 1);
     }
 
     private static List<String> kept(StagePlan plan, String otherSql) {

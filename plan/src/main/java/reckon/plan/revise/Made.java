@@ -12,6 +12,7 @@ import reckon.plan.ScratchUse;
  * @param spilledBytes for each stage, what they wrote to disk for lack of memory
  * @param shortOfMemory the stage for whose lack of memory the execution has failed
  * @param multiplying the unfinished stages of {@link #FEW_TASKS} in which an operator has made {@link #MULTIPLIED_ROWS}
+ * @param slowness how many times their estimate the tasks have taken. Only stages whose tasks take seconds raise it above 1.
  */
 public record Made(
         List<Integer> finished,
@@ -20,7 +21,7 @@ public record Made(
         List<Flow> edges,
         @Nullable Integer shortOfMemory,
         List<Integer> multiplying,
-        ScratchUse scratch) {
+        ScratchUse scratch, double slowness) {
     public static final int FIRST_TASKS = 8;
     public static final int FEW_TASKS = 3;
     public static final int MULTIPLIED_ROWS = 4_000_000;

@@ -47,7 +47,13 @@ public final class Reviser {
 
     private record Running(Basis basis, StagePlanner planner) {}
 
-    private record Candidate(Basis basis, Planned planned, Inheritance inheritance, double seconds) {}
+    private record Candidate(Basis basis, Planned planned, Inheritance inheritance, double seconds) {
+        /** At the measured pace, and with the change. */
+        Candidate charged(double slowness, PlanOptions.Cluster cluster) {
+            return new Candidate(
+                    basis, planned, inheritance, slowness * seconds + CHANGE_SECONDS + Costs.waitSeconds(cluster));
+        }
+    }
 
     private final StagePlan plan;
     private final Revisable revisable;
@@ -65,11 +71,13 @@ public final class Reviser {
             Counts counts = countsOf(now, made, _ -> true);
             PlanOptions.Cluster cluster = clusterFor(workers, made);
             Outlook outlook = now.planner().outlook(now.basis().knowing(counts), cluster);
-            double seconds = outlook.seconds(tasksLeft(made));
+            // Both plans are off by as much, but what the change itself costs is not.
+            double slowness = cluster.slots() > revisable.cluster().slots() ? made.slowness() : 1;
+            double seconds = slowness * outlook.seconds(tasksLeft(made));
             Integer tooLarge = made.shortOfMemory();
             double limit = tooLarge == null ? seconds * MOST_OF_THE_TIME : Double.POSITIVE_INFINITY;
             List<Candidate> candidates =
-                    limit <= CHANGE_SECONDS ? List.of() : candidates(now, made, counts, cluster, news);
+                    limit <= CHANGE_SECONDS ? List.of() : Lists.map(candidates(now, made, counts, cluster, news), each -> each.charged(slowness, cluster));
             return new Verdict(
                     candidates.stream()
                             .filter(each -> each.seconds() < limit
@@ -169,7 +177,7 @@ public final class Reviser {
         PlanOptions.Cluster cluster = basis.placing().options().cluster();
         double seconds =
                 planner.outlook(basis.knowing(counts), cluster).seconds(tasksLeft(planned.plan(), inheritance, made));
-        return new Candidate(basis, planned, inheritance, seconds + CHANGE_SECONDS + Costs.waitSeconds(cluster));
+        return new Candidate(basis, planned, inheritance, seconds);
     }
 
     private int[] tasksLeft(Made made) {

@@ -48,11 +48,14 @@ public final class Surprises {
     private final long inputRows;
     private final double[] expectedRows;
     private final Set<List<Object>> told = new HashSet<>();
-    private int slots;
+    private final int plannedSlots;
+ private int slots;
+ private double slowness = 1;
 
     public Surprises(StagePlan plan, PlanOptions.Cluster cluster) {
         this.plan = plan;
-        slots = cluster.slots();
+        plannedSlots = cluster.slots();
+ slots = plannedSlots;
         inputRows = plan.sources().stream().mapToLong(Source::rows).sum();
         expectedRows = plan.edges().stream().mapToDouble(Edge::rows).toArray();
     }
@@ -78,8 +81,12 @@ public final class Surprises {
                 causes.add(stage(id) + " made millions of rows within one task");
             }
         }
-        if (slotsNow >= 2 * slots) {
-            causes.add("the slots have grown from " + slots + " to " + slotsNow);
+        // A plan that was too short to change may turn out to be long.
+        boolean isSlower = made.slowness() >= TOO_MANY * slowness && slotsNow >= 2 * plannedSlots;
+        if (slotsNow >= 2 * slots || isSlower) {
+            slowness = made.slowness();
+            causes.add("the slots have grown from " + (isSlower ? plannedSlots : slots) + " to " + slotsNow
+                    + (slowness < TOO_MANY ? "" : ", and tasks take " + Math.round(slowness) + " times their estimate"));
             slots = slotsNow;
         }
         boolean isEarly = isEarly(made);
