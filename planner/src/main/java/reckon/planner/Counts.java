@@ -10,17 +10,20 @@ import java.util.TreeMap;
  * @param hottestShares by the signature of a grouping, the share of the rows that its largest group has
  * @param rowBytes the least that a row is known to take
  * @param matches by the signature of one side of a join and its keys, how many of its rows a row of the other side meets
+ * @param slowness how many times their estimate its tasks take
  */
 public record Counts(
         SortedMap<Long, Range> rows,
         SortedMap<Long, Double> hottestShares,
         SortedMap<Long, Double> rowBytes,
-        SortedMap<Long, Double> matches) {
+        SortedMap<Long, Double> matches,
+        double slowness) {
     public static final Counts NONE = new Counts(
             Collections.emptySortedMap(),
             Collections.emptySortedMap(),
             Collections.emptySortedMap(),
-            Collections.emptySortedMap());
+            Collections.emptySortedMap(),
+            1);
 
     /** An estimate that is this near stands, so that the stages which are done are planned as they were. */
     private static final double TOLERANCE = 2;
@@ -45,7 +48,15 @@ public record Counts(
 
     /** One that can be added to. */
     public Counts copy() {
+        return copyWith(slowness);
+    }
+
+    public Counts copyWith(double otherSlowness) {
         return new Counts(
-                new TreeMap<>(rows), new TreeMap<>(hottestShares), new TreeMap<>(rowBytes), new TreeMap<>(matches));
+                new TreeMap<>(rows),
+                new TreeMap<>(hottestShares),
+                new TreeMap<>(rowBytes),
+                new TreeMap<>(matches),
+                otherSlowness);
     }
 }

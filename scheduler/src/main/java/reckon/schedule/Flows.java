@@ -66,7 +66,8 @@ final class Flows {
                 run.shortOfMemory == null ? null : run.shortOfMemory.id,
                 Lists.map(
                         Lists.filter(run.stages, stage -> stage.multiplies && !stage.isComplete()), stage -> stage.id),
-                scratch.values().stream().reduce(ScratchUse.NONE, ScratchUse::plus), slowness(run));
+                scratch.values().stream().reduce(ScratchUse.NONE, ScratchUse::plus),
+                slowness(run));
     }
 
     /** A task that is still running has taken at least so long. */

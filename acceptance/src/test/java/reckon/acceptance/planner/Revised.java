@@ -39,7 +39,8 @@ public final class Revised {
                                 true)),
                 shortOfMemory,
                 List.of(),
-                ScratchUse.NONE, 1);
+                ScratchUse.NONE,
+                1);
     }
 
     /** Throws unless every inherited edge has, task by task, the rows that the next plan makes by itself. Returns how many there are. */

@@ -95,6 +95,50 @@ class ReviserTest {
         engine.assertSameRows(before, engine.run(next.planned()));
     }
 
+    /** By its estimates it would be over before a change could pay. */
+    @Test
+    void aShortPlanIsSpreadOverNewWorkersOnceItsTasksTurnOutSlow() {
+        String sql =
+                "CREATE TABLE t AS SELECT max(n) AS n FROM (SELECT count(*) OVER (PARTITION BY ref) AS n FROM events);";
+        Revisable.Plan first = plan(sql, InProcess.OPTIONS.withCluster(new PlanOptions.Cluster(4, 4, 4, 1L << 30)));
+        PlanOptions grown = InProcess.OPTIONS.withCluster(new PlanOptions.Cluster(16, 16, 16, 1L << 30));
+        Made quick = Revised.made(first.planned().plan(), List.of(), null);
+        var slow = new Made(
+                quick.finished(),
+                quick.firstAreDone(),
+                quick.spilledBytes(),
+                quick.edges(),
+                null,
+                List.of(),
+                quick.scratch(),
+                50);
+        var surprises = new Surprises(first.planned().plan(), first.revisable().cluster());
+
+        assertThat(revise(first, quick, grown)).isEmpty();
+        assertThat(revise(first, slow, grown)).isPresent();
+        assertThat(surprises.in(quick, 16).text()).isEqualTo("the slots have grown from 4 to 16");
+        assertThat(surprises.in(slow, 16).text()).endsWith("tasks take 50 times their estimate");
+        assertThat(surprises.in(slow, 16).isEmpty()).isTrue();
+    }
+
+    @Test
+    void itsNotesGiveALaterRunTheRevisedStagesOnAnotherCluster() {
+        String sql = "CREATE TABLE t AS SELECT id, rank() OVER (ORDER BY ref) AS n FROM late;";
+        Revisable.Plan first = plan(sql, InProcess.OPTIONS);
+        Revisable.Plan revised = revise(first, scans(engine.run(first.planned())), InProcess.OPTIONS)
+                .orElseThrow();
+        PlanOptions other = InProcess.OPTIONS.withCluster(new PlanOptions.Cluster(1, 1, 1, 1L << 30));
+
+        Revisable.Plan noted = engine.bound(
+                VIEWS + sql,
+                (pipeline, sample) -> Revisable.plan(
+                        pipeline, sample, other, revised.revisable().notes()));
+
+        assertThat(noted.planned().plan().stages())
+                .isEqualTo(revised.planned().plan().stages())
+                .isNotEqualTo(plan(sql, other).planned().plan().stages());
+    }
+
     @Test
     void aPlanForOneWorkerGetsMoreTasksWhenOthersReturn() {
         String sql = "CREATE TABLE t AS SELECT id, rank() OVER (ORDER BY ref) AS n FROM events;";
@@ -244,7 +288,8 @@ class ReviserTest {
                 Lists.map(made.edges(), change),
                 null,
                 List.of(),
-                made.scratch(), 1);
+                made.scratch(),
+                1);
     }
 
     private static List<String> kept(StagePlan plan, String otherSql) {

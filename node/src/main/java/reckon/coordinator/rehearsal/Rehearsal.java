@@ -115,7 +115,8 @@ public final class Rehearsal {
                 Lists.map(plan.edges(), _ -> new Made.Flow(0, 0, 0, true)),
                 plan.stages().getLast().id(),
                 List.of(),
-                ScratchUse.NONE, 1);
+                ScratchUse.NONE,
+                1);
         var _ = new Reviser(plan, first.revisable())
                 .revise(made, CLUSTER, new Surprises(plan, CLUSTER).in(made, CLUSTER.slots()));
     }

@@ -21,7 +21,8 @@ public record Made(
         List<Flow> edges,
         @Nullable Integer shortOfMemory,
         List<Integer> multiplying,
-        ScratchUse scratch, double slowness) {
+        ScratchUse scratch,
+        double slowness) {
     public static final int FIRST_TASKS = 8;
     public static final int FEW_TASKS = 3;
     public static final int MULTIPLIED_ROWS = 4_000_000;

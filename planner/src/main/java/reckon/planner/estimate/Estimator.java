@@ -97,6 +97,11 @@ public final class Estimator {
         return counted == null || counted.admits(guess) ? guess : Math.clamp(counted.likely(), 1, rows(rel));
     }
 
+    /** As in {@link Counts}. */
+    public double slowness() {
+        return counts.slowness();
+    }
+
     /** The share of the rows that the most frequent combination holds; NULL counts as a value. */
     public double hottestShare(Rel rel, List<Column> keys) {
         double guess = keyCounts.hottestShare(estimate(rel), keys);

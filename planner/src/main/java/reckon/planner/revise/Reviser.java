@@ -47,13 +47,7 @@ public final class Reviser {
 
     private record Running(Basis basis, StagePlanner planner) {}
 
-    private record Candidate(Basis basis, Planned planned, Inheritance inheritance, double seconds) {
-        /** At the measured pace, and with the change. */
-        Candidate charged(double slowness, PlanOptions.Cluster cluster) {
-            return new Candidate(
-                    basis, planned, inheritance, slowness * seconds + CHANGE_SECONDS + Costs.waitSeconds(cluster));
-        }
-    }
+    private record Candidate(Basis basis, Planned planned, Inheritance inheritance, double seconds) {}
 
     private final StagePlan plan;
     private final Revisable revisable;
@@ -68,16 +62,17 @@ public final class Reviser {
     public Verdict revise(Made made, PlanOptions.Cluster workers, Surprises.News news) {
         return PlanningThread.call(() -> {
             Running now = running();
-            Counts counts = countsOf(now, made, _ -> true);
             PlanOptions.Cluster cluster = clusterFor(workers, made);
-            Outlook outlook = now.planner().outlook(now.basis().knowing(counts), cluster);
-            // Both plans are off by as much, but what the change itself costs is not.
+            // Only new slots make a slower pace a reason for other tasks.
             double slowness = cluster.slots() > revisable.cluster().slots() ? made.slowness() : 1;
-            double seconds = slowness * outlook.seconds(tasksLeft(made));
+            Counts counted = countsOf(now, made, _ -> true);
+            Counts counts = counted.copyWith(Math.max(counted.slowness(), slowness));
+            Outlook outlook = now.planner().outlook(now.basis().knowing(counts), cluster);
+            double seconds = outlook.seconds(tasksLeft(made), counts.slowness());
             Integer tooLarge = made.shortOfMemory();
             double limit = tooLarge == null ? seconds * MOST_OF_THE_TIME : Double.POSITIVE_INFINITY;
             List<Candidate> candidates =
-                    limit <= CHANGE_SECONDS ? List.of() : Lists.map(candidates(now, made, counts, cluster, news), each -> each.charged(slowness, cluster));
+                    limit <= CHANGE_SECONDS ? List.of() : candidates(now, made, counts, cluster, news);
             return new Verdict(
                     candidates.stream()
                             .filter(each -> each.seconds() < limit
@@ -175,9 +170,9 @@ public final class Reviser {
         Planned planned = planner.planned();
         Inheritance inheritance = Inheritance.between(plan, planned.plan());
         PlanOptions.Cluster cluster = basis.placing().options().cluster();
-        double seconds =
-                planner.outlook(basis.knowing(counts), cluster).seconds(tasksLeft(planned.plan(), inheritance, made));
-        return new Candidate(basis, planned, inheritance, seconds);
+        double seconds = planner.outlook(basis.knowing(counts), cluster)
+                .seconds(tasksLeft(planned.plan(), inheritance, made), counts.slowness());
+        return new Candidate(basis, planned, inheritance, seconds + CHANGE_SECONDS + Costs.waitSeconds(cluster));
     }
 
     private int[] tasksLeft(Made made) {

@@ -49,13 +49,13 @@ public final class Surprises {
     private final double[] expectedRows;
     private final Set<List<Object>> told = new HashSet<>();
     private final int plannedSlots;
- private int slots;
- private double slowness = 1;
+    private int slots;
+    private double slowness = 1;
 
     public Surprises(StagePlan plan, PlanOptions.Cluster cluster) {
         this.plan = plan;
         plannedSlots = cluster.slots();
- slots = plannedSlots;
+        slots = plannedSlots;
         inputRows = plan.sources().stream().mapToLong(Source::rows).sum();
         expectedRows = plan.edges().stream().mapToDouble(Edge::rows).toArray();
     }
@@ -86,7 +86,9 @@ public final class Surprises {
         if (slotsNow >= 2 * slots || isSlower) {
             slowness = made.slowness();
             causes.add("the slots have grown from " + (isSlower ? plannedSlots : slots) + " to " + slotsNow
-                    + (slowness < TOO_MANY ? "" : ", and tasks take " + Math.round(slowness) + " times their estimate"));
+                    + (slowness < TOO_MANY
+                            ? ""
+                            : ", and tasks take " + Math.round(slowness) + " times their estimate"));
             slots = slotsNow;
         }
         boolean isEarly = isEarly(made);

@@ -25,7 +25,7 @@ record Context(
 
     static Context of(Pipeline pipeline, Estimator estimator, PlanOptions options) {
         Graph graph = new Graph(pipeline.nextColumnId(), estimator);
-        Sizing sizing = new Sizing(options);
+        Sizing sizing = new Sizing(options, estimator.slowness());
         Exchanges exchanges = new Exchanges(graph, sizing, options.cluster());
         Grouping grouping = new Grouping(exchanges, estimator, new LaterKeys(pipeline.steps()), options);
         SmallValues smallValues = new SmallValues(graph, exchanges, options);

@@ -19,8 +19,11 @@ public record Outlook(List<Stage> stages, List<Edge> edges, List<Double> heavies
     /** Tasks are sized with room to spare. */
     private static final double OVERLOAD_BEFORE_SPILLING = 2;
 
-    /** @param tasksLeft for each stage */
-    public double seconds(int[] tasksLeft) {
+    /**
+     * @param tasksLeft for each stage
+     * @param slowness how many times their estimate the work on rows takes. What a task or a stage costs by itself stays.
+     */
+    public double seconds(int[] tasksLeft, double slowness) {
         double[] endSeconds = new double[stages.size()];
         double workSeconds = 0;
         for (Stage stage : stages) {
@@ -34,7 +37,8 @@ public record Outlook(List<Stage> stages, List<Edge> edges, List<Double> heavies
                     .flatMap(step -> step.body().operators())
                     .count();
             double taskSeconds = (double) operators * Costs.OPERATOR_SECONDS
-                    + stage.taskSeconds() * (spills(inputs) ? SPILLING_SLOWDOWN : 1);
+                    + stage.taskSeconds() * (spills(inputs) ? SPILLING_SLOWDOWN : 1)
+                    + (slowness - 1) * Math.max(0, stage.taskSeconds() - Costs.TASK_SECONDS);
             double longest = taskSeconds * unevenness(inputs);
             endSeconds[stage.id()] =
                     start + (left == 0 ? 0 : Math.max(longest, Costs.stageSeconds(left, taskSeconds, cluster)));

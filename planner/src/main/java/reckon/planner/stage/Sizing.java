@@ -50,7 +50,15 @@ final class Sizing {
     private final PlanOptions options;
     private final int slots;
 
+    private final double slowness;
+
     Sizing(PlanOptions options) {
+        this(options, 1);
+    }
+
+    /** @param slowness how many usual rows one of these costs */
+    Sizing(PlanOptions options, double slowness) {
+        this.slowness = slowness;
         this.options = options;
         slots = options.cluster().slots();
     }
@@ -64,8 +72,9 @@ final class Sizing {
         if (options.rowsPerTask() > 0) {
             return forced(rows);
         }
-        double worthTheirCost = Math.sqrt(rows * ROW_SECONDS / PARTITION_SECONDS);
-        int forSpeed = Math.min(wholeWaves(Math.min(rows / LEAST_ROWS_PER_TASK, worthTheirCost)), mostForSpeed());
+        double work = rows * slowness;
+        double worthTheirCost = Math.sqrt(work * ROW_SECONDS / PARTITION_SECONDS);
+        int forSpeed = Math.min(wholeWaves(Math.min(work / LEAST_ROWS_PER_TASK, worthTheirCost)), mostForSpeed());
         double forMemory = Math.ceil(Math.max(bytes * MEMORY_PER_PARTITION_BYTE, Footprint.ofSlots(operatorBytes))
                 / (double) options.cluster().memoryBytesPerSlot());
         if (forMemory <= forSpeed) {
