@@ -67,6 +67,9 @@ final class Dealing {
             serving.add(Parallel.start("prepare", () -> serve(slot)));
         }
         Lists.map(serving, Parallel::await);
+        if (files.isHopeless()) {
+            files.giveUp();
+        }
         if (failure != null && quitters == slots.size()) {
             throw failure;
         }
@@ -96,16 +99,16 @@ final class Dealing {
         return true;
     }
 
-    /** Empty at the end. While others are at work, they may still give something back. */
+    /** Empty at the end. While others are at work, they may still give something back, or find files that shrink. */
     private synchronized List<Integer> take() {
         try {
-            while (waiting.isEmpty() && underWay > 0) {
+            while ((waiting.isEmpty() || files.isHopeless()) && underWay > 0) {
                 wait();
             }
         } catch (InterruptedException e) {
             throw Parallel.interrupted(e);
         }
-        if (waiting.isEmpty() || isOver.getAsBoolean() || files.givesUp()) {
+        if (waiting.isEmpty() || isOver.getAsBoolean() || files.isHopeless()) {
             return List.of();
         }
         long bytes = Math.clamp(waitingBytes / slots.size(), LEAST_BYTES, MOST_BYTES);

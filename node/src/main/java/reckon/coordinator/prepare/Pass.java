@@ -94,7 +94,7 @@ final class Pass {
                 count(files, State.STORED),
                 count(files, State.PENDING),
                 count(files, State.ARRIVING),
-                count(files, State.LARGE),
+                count(files, State.LARGE) + count(files, State.UNTRIED),
                 count(files, State.FAILED),
                 unreadable.size(),
                 bytesOf(files.values().stream()),

@@ -17,6 +17,8 @@ final class SourceFiles {
         KEPT,
         STORED,
         LARGE,
+        /** Taken to be large. A later pass judges that anew. */
+        UNTRIED,
         ARRIVING,
         PENDING,
         FAILED;
@@ -26,11 +28,12 @@ final class SourceFiles {
         }
     }
 
-    private static final long TELLING_BYTES = 1 << 30;
+    private static final long LEAST_TELLING_BYTES = 1 << 30;
 
     final Source source;
     private final List<State> states = new ArrayList<>();
     private final SortedMap<Integer, String> errors = new TreeMap<>();
+    private final long tellingBytes;
     private long largeBytes;
     private long preparedBytes;
     private long storedBytes;
@@ -39,6 +42,9 @@ final class SourceFiles {
     /** @param large those whose rows an earlier pass has found to save too little */
     SourceFiles(Source source, StoredFiles stored, Set<Source.PinnedFile> large) {
         this.source = source;
+        tellingBytes = Math.max(
+                LEAST_TELLING_BYTES,
+                source.files().stream().mapToLong(Source.PinnedFile::bytes).sum() / 20);
         for (int file = 0; file < source.files().size(); file++) {
             Source.PinnedFile pinned = source.files().get(file);
             if (stored.isWhole(file) || pinned.pieces() == 0) {
@@ -70,13 +76,13 @@ final class SourceFiles {
         }
     }
 
-    /** A source's files are alike, so after many whose rows save too little, the others are not read to find that out. */
-    synchronized boolean givesUp() {
-        if (largeBytes < TELLING_BYTES || preparedBytes > largeBytes / 10) {
-            return false;
-        }
-        states.replaceAll(state -> state == State.PENDING ? State.LARGE : state);
-        return true;
+    /** Whether so many files have saved too little, and so few have not, that the others need not be read to find that out. */
+    synchronized boolean isHopeless() {
+        return largeBytes >= tellingBytes && preparedBytes <= largeBytes / 10;
+    }
+
+    synchronized void giveUp() {
+        states.replaceAll(state -> state == State.PENDING ? State.UNTRIED : state);
     }
 
     private void count(int file) {

@@ -72,7 +72,7 @@ class DealingTest {
     void aSourceThatDoesNotShrinkIsNotReadToItsEnd() {
         Dealing.deal(files, List.of(batch -> answer(batch, FILES, Preparation.State.TOO_LARGE)), () -> false);
         assertThat(read).hasSizeLessThan(FILES / 3);
-        assertThat(files.states()).containsOnly(State.LARGE);
+        assertThat(files.states()).containsOnly(State.LARGE, State.UNTRIED);
     }
 
     @Test
