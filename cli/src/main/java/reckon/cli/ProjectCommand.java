@@ -43,7 +43,7 @@ final class ProjectCommand {
 
     @Command(
             name = "create",
-            description = "Declares a project for good. Refused if a key or a series begins with NAME/.")
+            description = "Declares a project for good. Refused if a run has a key that begins with NAME/.")
     int create(@Mixin Declaration project) throws IOException {
         return project.send("");
     }

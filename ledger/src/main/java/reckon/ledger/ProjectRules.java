@@ -51,7 +51,9 @@ record ProjectRules(Book book) {
                 .filter(run -> run.state() != Run.State.FAILED
                         && Project.namedBy(run.key()).equals(project))
                 .map(run -> "The run '%s'".formatted(run.key()));
-        Stream<String> series = book.committedSeries().keySet().stream()
+        // One that an operator has only started is meant for the project.
+        Stream<String> series = book.published().all().stream()
+                .flatMap(run -> run.result().drawn().keySet().stream())
                 .filter(name -> Project.namedBy(name).equals(project))
                 .map("The series '%s'"::formatted);
         return Stream.concat(keys, series)

@@ -62,12 +62,14 @@ class ProjectRulesTest {
 
     @Test
     void aProjectIsNeverLaidOverAKeyOrASeries() {
+        admit("0");
+        commit("0", "numbered/S");
         Command.Admit plannedOutside = admission("late/1");
         admit("open/1");
         admit("failed/1");
         apply(new Command.Cancel("failed/1"));
         apply(new Command.Cancel("open/1"));
-        apply(new Command.StartSeries("numbered/S", 0));
+        apply(new Command.StartSeries("failed/S", 41));
         admit("open/2");
 
         assertThat(refusalIn(apply(new Command.Declare("open", List.of(), true))))

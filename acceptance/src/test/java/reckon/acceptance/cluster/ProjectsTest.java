@@ -310,7 +310,8 @@ class ProjectsTest {
     @Test
     @Order(6)
     void aWrongPrefixNeverBillsFromOneAgainAlsoAfterARecovery() throws IOException {
-        Tenant.create("first", 2).night("night-1");
+        Tenant first = Tenant.create("first", 2);
+        first.night("night-1");
         for (String key : List.of("night-2", "frist/night-2")) {
             assertThat(cluster.call("run", cluster.pipeline(NIGHT), "--input", inputOf("first"), "--key", key)
                             .expect(2)
@@ -339,6 +340,10 @@ class ProjectsTest {
         cluster.call("coordinator", "recover").expect(0);
 
         assertThat(cluster.call("project", "list").expect(0).json()).isEqualTo(projects);
+        assertThat(new Http(cluster.coordinator(true), first.token())
+                        .get("/v1/runs/night-2")
+                        .statusCode())
+                .isIn(401, 403);
         cluster.writeInput("first/b.parquet", "SELECT 7::BIGINT AS id");
         Object[] night = {"run", cluster.pipeline(NIGHT), "--input", inputOf("first"), "--key"};
         assertThat(table(

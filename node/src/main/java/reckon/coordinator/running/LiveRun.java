@@ -156,6 +156,10 @@ final class LiveRun implements HostedRun {
 
     @Override
     public Optional<String> commitWaitsFor() {
-        return decisions.waitingFor(active.run().id());
+        // Whoever mends the night need not wait for the rows.
+        return inquest()
+                .filter(Inquest::keepsRows)
+                .map(failed -> "the rows of its failed checks to be kept, unless it is cancelled. " + failed.error())
+                .or(() -> decisions.waitingFor(active.run().id()));
     }
 }

@@ -60,6 +60,6 @@ public interface HostedRun {
 
     void commit(List<TaskReport> reports, RunFigures figures);
 
-    /** What holds up the commit. */
+    /** What holds up the commit, or the failure. */
     Optional<String> commitWaitsFor();
 }
