@@ -54,3 +54,18 @@ It never begins at 1 unless that project is new, and a project's token cannot do
 - An input root above the warehouse would show every project's tables as plain files. It is refused.
 - One project's backfill could fill the queue for all. A project with no open run now always has room for one.
 - A link on a worker's own disk cannot be resolved by the leader, so a project's token cannot use input there.
+
+A wrong guess: that `published()` without a project could stay as a convenience. Within the hour a merge had put it back into the report of lost claims, which would then have been silent for every project.
+`ModuleBoundariesTest` now refuses it outside tests.
+
+## Measured
+
+100 projects, each with a submitter's token, ran one SQL file with a series `INV`, an index and a named check, all at once, on three days. Three coordinators and two workers shared four cores of a machine at a load of about 70. It was one run of a throwaway script.
+
+| Day | Seconds | Outcome |
+|---|---|---|
+| 1 | 39.7 | 100 published |
+| 2 | 34.0 | 100 published |
+| 3 | 65.6 | 100 published. Twenty first failed their check. The leader and a worker were killed, and later the next leader and a worker. |
+
+Every invoice, every kept row of a failed check and all 100 series were equal to a formula. The times say little at that load.

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.circle.egg.Egg;
 import reckon.acceptance.circle.hen.Hen;
+import reckon.ledger.LedgerView;
 import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
@@ -76,6 +78,17 @@ class ModuleBoundariesTest {
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()
                 .callMethod(Instant.class, "now")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void whoeverAsksForTheHistorySaysInWhichProject() {
+        noClasses()
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "LedgerView.published()",
+                        access -> access.getTargetOwner().isAssignableTo(LedgerView.class)
+                                && access.getTarget().getFullName().endsWith(".published()")))
                 .check(PRODUCT);
     }
 

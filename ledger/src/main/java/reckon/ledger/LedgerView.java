@@ -106,7 +106,7 @@ public interface LedgerView {
         return published(run.profile().project());
     }
 
-    /** Of the runs outside all projects. */
+    /** Of the runs outside all projects, for tests. A rule that used it would overlook a project's runs. */
     default PublishedRuns published() {
         return published(Project.NONE);
     }

@@ -52,7 +52,7 @@ record ProjectRules(Book book) {
                         && Project.namedBy(run.key()).equals(project))
                 .map(run -> "The run '%s'".formatted(run.key()));
         // One that an operator has only started is meant for the project.
-        Stream<String> series = book.published().all().stream()
+        Stream<String> series = book.published(Project.NONE).all().stream()
                 .flatMap(run -> run.result().drawn().keySet().stream())
                 .filter(name -> Project.namedBy(name).equals(project))
                 .map("The series '%s'"::formatted);

@@ -193,7 +193,8 @@ public final class RunChecks {
     /** Likewise with its claims, unless they are forgotten since. */
     public static Stream<String> lostClaimsOf(Run run, LedgerView view) {
         return view.checkOf(run.id()).stream()
-                .filter(check -> view.published().indexes().heldBy(run).stream().anyMatch(check::foundLost))
+                .filter(check ->
+                        view.publishedBeside(run).indexes().heldBy(run).stream().anyMatch(check::foundLost))
                 .map(RunCheck::lostClaims);
     }
 }
