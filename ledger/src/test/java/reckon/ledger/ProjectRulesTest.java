@@ -121,10 +121,11 @@ class ProjectRulesTest {
         return ledger.apply(++index, 1, command);
     }
 
-    /** Of a pipeline whose rows name its series. */
+    /** Of a pipeline whose rows name its series, and which may number again without an index. */
     private Command.Admit admission(String key) {
         String project = ledger.view().ownerOf(key);
-        var use = new IndexUse(List.of(), List.of(), List.of(), List.of(Project.prefixOf(project)), Waivers.NONE);
+        var use = new IndexUse(
+                List.of(), List.of(), List.of(), List.of(Project.prefixOf(project)), new Waivers(false, true));
         RunProfile profile = new RunProfile(true, List.of("bills"), List.of(), null, null, use).in(project);
         return new Command.Admit(key, key, true, index, 0, new byte[0], profile, List.of());
     }
