@@ -233,9 +233,10 @@ public final class Custody {
                 .then(learnt -> survey().map(_ -> learnt)));
     }
 
-    /** Gives a committed run its entry, even if it has to wait for its turn. Gives false if another writer came first. */
-    public Later<Boolean> enter(Publication run) {
-        return Later.onlyIf(!isEntered(run), term::secure).then(_ -> enterSecured(run));
+    /** Gives committed runs their entries, even if they have to wait for their turns. Gives false if another writer came first. */
+    public Later<Boolean> enter(List<Publication> runs) {
+        return Later.onlyIf(!runs.stream().allMatch(this::isEntered), term::secure)
+                .then(_ -> Later.allMatch(runs, this::enterSecured));
     }
 
     private Later<Boolean> enterSecured(Publication run) {

@@ -129,8 +129,7 @@ final class Publications {
 
     private Later<Done> publishAll(List<Publication> waiting) {
         lostById.keySet().retainAll(Lists.map(waiting, run -> run.receipt().runId()));
-        return Later.allMatch(waiting, custody::enter)
-                .then(areEntered -> Later.onlyIf(areEntered, () -> publishEach(waiting)));
+        return custody.enter(waiting).then(areEntered -> Later.onlyIf(areEntered, () -> publishEach(waiting)));
     }
 
     /** What lies in one run's way fails the pass only at its end. */

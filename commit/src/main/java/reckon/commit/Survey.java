@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
 import reckon.ledger.Token;
 import reckon.plan.Lists;
@@ -66,7 +67,7 @@ public record Survey(
     /** Then whatever takes a request for each run, or a listing of them all, is left to the audits. */
     public static boolean hasLongHistory(LedgerView view) {
         return view.warehouse().isPresent()
-                && view.publishedAnywhere().mapToInt(runs -> runs.all().size()).sum() > SHORT_HISTORY_RUNS;
+                && view.publishedAnywhere().mapToInt(PublishedRuns::size).sum() > SHORT_HISTORY_RUNS;
     }
 
     private static Later<Survey> take(Term term, boolean isWhole) {

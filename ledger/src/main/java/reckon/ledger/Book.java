@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,9 +15,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.Retention;
@@ -79,8 +82,9 @@ final class Book implements LedgerView {
 
     private final List<String> ledgerIds = new ArrayList<>();
     private final SortedMap<String, Long> series = new TreeMap<>();
-    private LayeredMap<Run> runsById = new LayeredMap<>();
-    private LayeredMap<String> idsByKey = new LayeredMap<>();
+    private RunTable runs = RunTable.EMPTY;
+    private PMap<String, Long> placesById = HashTreePMap.empty();
+    private long nextPlace;
     private final Map<String, Execution> executions = new LinkedHashMap<>();
     private final Map<String, Publication> unpublished = new LinkedHashMap<>();
     private final Map<String, Run> trials = new LinkedHashMap<>();
@@ -112,7 +116,9 @@ final class Book implements LedgerView {
     /** By project. Each is made from the runs when it is next needed. */
     private final Map<String, PublishedRuns> published = new ConcurrentHashMap<>();
 
-    private final Map<String, PublishedRuns> publishedButLatest = new HashMap<>();
+    /** Likewise, without the runs that are only committed. */
+    private final Map<String, PublishedRuns> visible = new ConcurrentHashMap<>();
+
     private @Nullable List<Run> failed;
 
     Book() {}
@@ -129,12 +135,13 @@ final class Book implements LedgerView {
     /** The records of ended runs are many, so it shares them. */
     Book copy() {
         Book copy = new Book(stored(List.of(), List.of()));
-        copy.runsById = runsById.settled().copy();
-        copy.idsByKey = idsByKey.settled().copy();
+        copy.runs = runs;
+        copy.placesById = placesById;
+        copy.nextPlace = nextPlace;
         copy.executions.putAll(executions);
         copy.trials.putAll(trials);
         copy.published.putAll(published);
-        copy.publishedButLatest.putAll(publishedButLatest);
+
         return copy;
     }
 
@@ -404,9 +411,10 @@ final class Book implements LedgerView {
             // A recovery has gone on without its declaration. Its keys must not fall outside projects.
             store(new Project(run.profile().project(), List.of(), 0));
         }
-        String earlier = idsByKey.put(run.key(), run.id());
-        if (earlier != null && !earlier.equals(run.id())) {
-            Run former = Objects.requireNonNull(runsById.remove(earlier));
+        Run former = runs.get(run.key());
+        if (former != null && !former.id().equals(run.id())) {
+            String earlier = former.id();
+            placesById = placesById.minus(earlier);
             failed = null;
             if (isInPublished(former)) {
                 forgetPublished();
@@ -419,7 +427,11 @@ final class Book implements LedgerView {
             unpublished.remove(earlier);
             remakes.remove(earlier);
         }
-        Run before = runsById.put(run.id(), run);
+        Run before = runById(run.id()).orElse(null);
+        if (before == null) {
+            placesById = placesById.plus(run.id(), nextPlace++);
+        }
+        runs = runs.with(run, placeOf(run));
         if (run.isTrial()) {
             trials.put(run.id(), run);
         }
@@ -427,7 +439,7 @@ final class Book implements LedgerView {
             failed = null;
         }
         if (isInPublished(run) || (before != null && before.state().isCommitted())) {
-            republish(run, before);
+            republish(run);
         }
         if (!run.state().isUndecided() && run.state() != Run.State.COMMITTED) {
             executions.remove(run.id());
@@ -440,31 +452,32 @@ final class Book implements LedgerView {
         return run.state().isCommitted() || run.state() == Run.State.VOID;
     }
 
-    private static boolean isPublishedIn(String project, Run run) {
-        return isInPublished(run) && run.profile().project().equals(project);
+    private long placeOf(Run run) {
+        return Objects.requireNonNull(placesById.get(run.id()));
     }
 
-    /** The usual change is to the latest run, and takes no pass over the others. */
-    private void republish(Run run, @Nullable Run before) {
-        String project = run.profile().project();
-        boolean isLatest = runs().reversed().stream()
-                .takeWhile(other -> !other.id().equals(run.id()))
-                .noneMatch(other -> isPublishedIn(project, other));
-        PublishedRuns earlier = (before != null && isInPublished(before) ? publishedButLatest : published).get(project);
-        PublishedRuns next =
-                isLatest && earlier != null ? earlier.followedBy(run).orElse(null) : null;
-        published.compute(project, (_, _) -> next);
-        publishedButLatest.compute(project, (_, _) -> next == null ? null : earlier);
+    /** The usual change takes no pass over the other runs. */
+    private void republish(Run run) {
+        BiFunction<String, PublishedRuns, @Nullable PublishedRuns> next =
+                (_, earlier) -> earlier.with(run, placeOf(run)).orElse(null);
+        published.computeIfPresent(run.profile().project(), next);
+        visible.computeIfPresent(
+                run.profile().project(),
+                (project, earlier) -> run.state() == Run.State.COMMITTED
+                                && earlier.find(run.key()).isEmpty()
+                        ? earlier
+                        : run.state() == Run.State.PUBLISHED ? next.apply(project, earlier) : null);
     }
 
     private void forgetPublished() {
         published.clear();
-        publishedButLatest.clear();
+        visible.clear();
     }
 
     private void forget(String runId) {
         failed = null;
-        Optional.ofNullable(runsById.remove(runId)).ifPresent(run -> idsByKey.remove(run.key()));
+        runById(runId).ifPresent(run -> runs = runs.without(run.key()));
+        placesById = placesById.minus(runId);
         trials.remove(runId);
     }
 
@@ -537,23 +550,23 @@ final class Book implements LedgerView {
 
     @Override
     public Optional<Run> run(String key) {
-        return Optional.ofNullable(idsByKey.get(key)).map(runsById::get);
+        return Optional.ofNullable(runs.get(key));
     }
 
     @Override
     public Optional<Run> runById(String runId) {
-        return Optional.ofNullable(runsById.get(runId));
+        return Optional.ofNullable(placesById.get(runId)).map(runs::at);
     }
 
     @Override
     public List<Run> runs() {
-        return runsById.values();
+        return runs.all();
     }
 
     @Override
     public List<Run> failed() {
         if (failed == null) {
-            failed = Stream.concat(superseded.values().stream(), runsById.values().stream())
+            failed = Stream.concat(superseded.values().stream(), runs().stream())
                     .filter(run -> run.state() == Run.State.FAILED)
                     .toList();
         }
@@ -568,7 +581,7 @@ final class Book implements LedgerView {
     @Override
     public List<Run> undecided() {
         return executions.keySet().stream()
-                .map(id -> Objects.requireNonNull(runsById.get(id)))
+                .map(id -> runById(id).orElseThrow())
                 .filter(run -> run.state().isUndecided())
                 .toList();
     }
@@ -582,7 +595,7 @@ final class Book implements LedgerView {
     public List<Run> remaking() {
         return remakes.keySet().stream()
                 .filter(id -> Remake.UNDER_WAY.equals(remakes.get(id)))
-                .map(id -> Objects.requireNonNull(runsById.get(id)))
+                .map(id -> runById(id).orElseThrow())
                 .toList();
     }
 
@@ -608,14 +621,27 @@ final class Book implements LedgerView {
 
     @Override
     public PublishedRuns published(String project) {
+        return among(published, project, Book::isInPublished);
+    }
+
+    @Override
+    public PublishedRuns visible(String project) {
+        return among(visible, project, run -> isInPublished(run) && run.state() != Run.State.COMMITTED);
+    }
+
+    private PublishedRuns among(Map<String, PublishedRuns> known, String project, Predicate<Run> counts) {
         if (!isPlace(project)) {
-            return new PublishedRuns(project, List.of(), List.of());
+            return new PublishedRuns(project, List.of(), this::placeOf, List.of());
         }
-        return published.computeIfAbsent(
+        return known.computeIfAbsent(
                 project,
                 _ -> new PublishedRuns(
                         project,
-                        Lists.filter(runs(), run -> isPublishedIn(project, run)),
+                        Lists.filter(
+                                runs(),
+                                run -> counts.test(run)
+                                        && run.profile().project().equals(project)),
+                        this::placeOf,
                         new ProjectRules(this).amendmentsIn(project)));
     }
 
@@ -695,7 +721,7 @@ final class Book implements LedgerView {
 
     @Override
     public RunFate fateOf(String runId) {
-        Run run = runsById.get(runId);
+        Run run = runById(runId).orElse(null);
         if (run == null) {
             return wasAdmitted(runId) ? RunFate.FAILED : RunFate.OPEN;
         }

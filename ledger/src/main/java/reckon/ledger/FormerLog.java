@@ -32,6 +32,7 @@ public final class FormerLog {
             rules.apply(tail.get(i), tail.subList(i + 1, tail.size()));
         }
         new Turns(book).startWhatMayRun();
-        return new Proposal(new Decision(term, 0, List.of(new Change.Baseline(book.stored()))), new Reply.Done());
+        return new Proposal(
+                new Decision(term, 0, List.of(new Change.Baseline(book.stored()))), List.of(new Reply.Done()));
     }
 }

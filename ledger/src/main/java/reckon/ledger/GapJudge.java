@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
@@ -40,13 +41,19 @@ final class GapJudge {
         this.keys = keys;
     }
 
-    List<Run> lacking(List<Run> withoutClaims) {
+    /** @param open the undecided runs that count too */
+    List<Run> lacking(List<Run> open) {
         // A renamed index must also cover the nights from before the tables and series were renamed.
         Set<String> former = gaps.published().indexes().beside(gaps.index());
         if (!gaps.declaring().isEmpty()) {
             own.indexes().forEach(former::remove);
         }
-        List<Run> alike = Lists.filter(withoutClaims, run -> mayBeItsNight(run, former));
+        PublishedRuns published = gaps.published();
+        Stream<Run> near = Stream.concat(
+                published.looking(look -> !look.indexes().contains(gaps.index()) && own.isLike(look)).stream(),
+                published.indexes().runsIn(former).stream());
+        List<Run> withoutClaims = gaps.withoutClaims(published.withKeys(near.map(Run::key)));
+        List<Run> alike = Lists.filter(Lists.join(withoutClaims, open), run -> mayBeItsNight(run, former));
         if (alike.isEmpty()) {
             return alike;
         }

@@ -23,7 +23,6 @@ import reckon.plan.published.RunProfile;
  * Whose rows they are is for an operator to say.
  */
 public record Gaps(PublishedRuns published, String index) {
-    private record Declaring(String index) {}
 
     /** The standing runs for which the pipeline is refused, under some key. */
     public List<Run> before(RunProfile pipeline) {
@@ -37,7 +36,7 @@ public record Gaps(PublishedRuns published, String index) {
     List<Run> before(@Nullable String key, RunProfile pipeline, Collection<String> drawn, List<Run> open) {
         List<String> keys =
                 Stream.of(key, pipeline.replaces()).filter(Objects::nonNull).toList();
-        return new GapJudge(this, pipeline, Look.of(pipeline, drawn), keys).lacking(Lists.join(withoutClaims(), open));
+        return new GapJudge(this, pipeline, Look.of(pipeline, drawn), keys).lacking(open);
     }
 
     /** For each kind of key among these runs, a pattern that spares the index's own runs and these keys. */
@@ -61,7 +60,8 @@ public record Gaps(PublishedRuns published, String index) {
     public Map<Run, Boolean> all() {
         Map<Run, Set<Run>> lacking = new HashMap<>();
         Map<Run, Boolean> all = new LinkedHashMap<>();
-        for (Run run : Lists.filter(withoutClaims(), each -> skipsOf(each).isEmpty())) {
+        for (Run run : Lists.filter(
+                withoutClaims(published.all()), each -> skipsOf(each).isEmpty())) {
             lastDeclaring(Look.of(run)::isLike)
                     .map(night -> lacking.computeIfAbsent(night, this::beforeAnotherLike))
                     .ifPresent(refusing -> all.put(run, refusing.contains(run)));
@@ -75,8 +75,8 @@ public record Gaps(PublishedRuns published, String index) {
     }
 
     /** Until a run has declared the index, forgetting only takes an adoption back. */
-    private List<Run> withoutClaims() {
-        List<Run> never = published.indexes().neverClaiming(index);
+    List<Run> withoutClaims(List<Run> among) {
+        List<Run> never = published.indexes().neverClaiming(index, among);
         return declaring().isEmpty()
                 ? Lists.join(Lists.filter(runsWith(Indexes.Origin.FORGOTTEN), published::stands), never)
                 : never;
@@ -94,8 +94,9 @@ public record Gaps(PublishedRuns published, String index) {
     }
 
     List<Run> declaring() {
-        return published.matching(
-                new Declaring(index), (_, any) -> any.profile().use().declared().contains(index));
+        return Lists.filter(
+                published.indexes().runsIn(List.of(index)),
+                run -> run.profile().use().declared().contains(index));
     }
 
     List<String> ownKeys() {

@@ -3,6 +3,7 @@ package reckon.ledger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -11,11 +12,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.ConsPStack;
+import org.pcollections.HashTreePMap;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PMap;
+import org.pcollections.PSet;
+import org.pcollections.PStack;
+import org.pcollections.TreePMap;
 import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.index.Amendment;
@@ -40,98 +46,127 @@ public final class Indexes {
     /** @param claims null if they are skipped or forgotten */
     public record Entry(Run run, Origin origin, @Nullable Claims claims, Amendment.@Nullable Duplicates duplicates) {}
 
+    /** An {@link Entry} without its run, whose state may move on. */
+    private record Holding(Origin origin, @Nullable Claims claims, Amendment.@Nullable Duplicates duplicates) {}
+
     private final PublishedRuns runs;
-    /** By index, and then by the run's key. */
-    private final SortedMap<String, LayeredMap<Entry>> entries = new TreeMap<>();
+    /** By index, and then by the run's key. Only constructors assign to this and the next five. */
+    private PMap<String, PMap<String, Holding>> entries = TreePMap.empty();
 
-    private final Map<String, List<KeyColumn>> columns = new HashMap<>();
-    private final List<IndexHistory.Held> everHeld = new ArrayList<>();
-    private final Set<Amendment> exemptions = new HashSet<>();
+    private PMap<String, List<KeyColumn>> columns = HashTreePMap.empty();
+    /** The indexes whose columns have been replaced by others. */
+    private PSet<String> varied = HashTreePSet.empty();
 
-    /** By index, and then by the key of each run that is skipped now. */
-    private final Map<String, Map<String, List<Amendment.Skipped>>> skips = new HashMap<>();
+    private PStack<IndexHistory.Held> everHeld = ConsPStack.empty();
 
     /** By the run's key, as {@link #declaredBy} has them. Runs with the same indexes share one list. */
-    private final LayeredMap<List<String>> declared;
+    private PMap<String, List<String>> declared = HashTreePMap.empty();
 
-    private final Map<List<String>, List<String>> kinds = new HashMap<>();
+    private PMap<List<String>, List<String>> kinds = HashTreePMap.empty();
 
-    /** The keys that an amendment names, but no run has yet. */
-    private final Set<String> awaited = new HashSet<>();
+    private final Set<Amendment> exemptions;
+
+    /** By index, and then by the key of each run that is skipped now. */
+    private final Map<String, Map<String, List<Amendment.Skipped>>> skips;
+
+    /** The keys that an amendment names, but no run had yet. */
+    private final Set<String> awaited;
 
     /** For claims that were ever forgotten, the latest run that is known to have committed before the first time. */
-    private final Map<Amendment.Forgotten, Run> forgottenAfter = new HashMap<>();
+    private final Map<Amendment.Forgotten, Run> forgottenAfter;
 
-    /** A night asks the same questions several times, and each takes a pass over all runs. */
+    /** A night asks the same questions several times, and each takes a pass over the index's runs. */
     private final Map<Question, IndexHistory> histories = new ConcurrentHashMap<>();
 
     private final Map<Question, Long> sums = new ConcurrentHashMap<>();
 
-    private record NeverClaiming(String index) {}
-
     private record Question(
-            String index, @Nullable String key, @Nullable String replaces) {}
+            String index, @Nullable String key, @Nullable String replaces) {
+        boolean isOfAll() {
+            return key == null && replaces == null;
+        }
+    }
 
     Indexes(PublishedRuns runs, List<Amendment.Batch> amendments) {
         this.runs = runs;
-        for (Run run : runs.all()) {
-            run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
-        }
+        exemptions = new HashSet<>();
+        skips = new HashMap<>();
+        awaited = new HashSet<>();
+        forgottenAfter = new HashMap<>();
+        runs.all().forEach(this::putClaimsOf);
         amendments.forEach(batch -> batch.amendments().forEach(this::apply));
         dateForgettings(amendments);
-        entries.values().forEach(LayeredMap::settled);
-        LayeredMap<List<String>> byKey = new LayeredMap<>();
-        runs.all().forEach(run -> byKey.put(run.key(), kindOf(run)));
-        declared = byKey.settled();
+        Map<String, List<String>> byKey = new HashMap<>();
+        entries.forEach((index, held) -> held.forEach((key, holding) -> {
+            if (holding.claims != null
+                    || runs.find(key).orElseThrow().profile().use().declared().contains(index)) {
+                byKey.merge(key, List.of(index), Lists::join);
+            }
+        }));
+        runs.all().forEach(run -> declare(run, byKey.getOrDefault(run.key(), List.of())));
         // An index that was only adopted into, and is forgotten, leaves its name free.
-        columns.keySet().removeIf(index -> beside(index).isEmpty());
+        Set<String> used = new HashSet<>();
+        kinds.keySet().forEach(used::addAll);
+        columns = columns.minusAll(Lists.filter(names(), index -> !used.contains(index)));
     }
 
-    private Indexes(Indexes earlier, Run run, PublishedRuns runs) {
+    /** @param added null if only the state of a run has moved on */
+    private Indexes(Indexes earlier, @Nullable Run added, PublishedRuns runs) {
         this.runs = runs;
-        earlier.entries.forEach(
-                (index, byKey) -> entries.put(index, byKey.copy().settled()));
-        columns.putAll(earlier.columns);
-        everHeld.addAll(earlier.everHeld);
-        exemptions.addAll(earlier.exemptions);
-        skips.putAll(earlier.skips);
-        kinds.putAll(earlier.kinds);
-        awaited.addAll(earlier.awaited);
-        forgottenAfter.putAll(earlier.forgottenAfter);
-        run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
-        declared = earlier.declared.copy().settled();
-        declared.put(run.key(), kindOf(run));
+        entries = earlier.entries;
+        columns = earlier.columns;
+        varied = earlier.varied;
+        everHeld = earlier.everHeld;
+        declared = earlier.declared;
+        kinds = earlier.kinds;
+        exemptions = earlier.exemptions;
+        skips = earlier.skips;
+        awaited = earlier.awaited;
+        forgottenAfter = earlier.forgottenAfter;
+        List<String> touched =
+                added == null ? List.of() : Lists.distinct(added.profile().use().declared());
+        if (added != null) {
+            putClaimsOf(added);
+            declare(added, touched);
+        }
         earlier.histories.forEach((question, known) -> {
-            if (question.key == null && question.replaces == null) {
-                Optional<IndexHistory.Held> own = heldBy(question.index, run.key());
-                List<IndexHistory.Held> standing = own.map(held -> PublishedRuns.with(known.standing(), held))
-                        .orElse(known.standing());
-                histories.put(
-                        question,
-                        new IndexHistory(question.index, columnsOf(question.index), standing, null, List.of()));
-                Optional.ofNullable(earlier.sums.get(question))
-                        .ifPresent(sum ->
-                                sums.put(question, sum + sumOf(own.stream().toList())));
+            if (question.isOfAll() && !touched.contains(question.index)) {
+                histories.put(question, known);
+            }
+        });
+        earlier.sums.forEach((question, sum) -> {
+            if (question.isOfAll()) {
+                Optional<IndexHistory.Held> own =
+                        added == null ? Optional.empty() : heldBy(question.index, added.key());
+                sums.put(question, sum + sumOf(own.stream().toList()));
             }
         });
     }
 
-    /** As {@link PublishedRuns#followedBy}. Amendments count after all runs, so this is empty if that order could matter. */
-    Optional<Indexes> followedBy(Run run, PublishedRuns now) {
+    /** As {@link PublishedRuns#with}, for a new run. This is empty if the order of runs and amendments could matter. */
+    Optional<Indexes> with(Run run, PublishedRuns now) {
         boolean isPlain = !awaited.contains(run.key())
                 && run.profile().use().claims().stream()
-                        .allMatch(claims -> claims.columns().equals(columns.get(claims.index())));
+                        .allMatch(claims -> !entries.containsKey(claims.index())
+                                || (claims.columns().equals(columns.get(claims.index()))
+                                        && !varied.contains(claims.index())));
         return isPlain ? Optional.of(new Indexes(this, run, now)) : Optional.empty();
     }
 
-    private List<String> kindOf(Run run) {
-        List<String> own = Lists.filter(
-                names(),
-                index -> entryOf(index, run.key())
-                        .filter(entry -> entry.claims != null
-                                || run.profile().use().declared().contains(index))
-                        .isPresent());
-        return kinds.computeIfAbsent(own, _ -> own);
+    /** Of the same runs in later states. */
+    Indexes of(PublishedRuns now) {
+        return new Indexes(this, null, now);
+    }
+
+    private void putClaimsOf(Run run) {
+        run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
+    }
+
+    private void declare(Run run, List<String> indexes) {
+        if (!kinds.containsKey(indexes)) {
+            kinds = kinds.plus(indexes, indexes);
+        }
+        declared = declared.plus(run.key(), kinds.getOrDefault(indexes, indexes));
     }
 
     private void apply(Amendment amendment) {
@@ -195,18 +230,28 @@ public final class Indexes {
             Origin origin,
             @Nullable Claims claims,
             Amendment.@Nullable Duplicates duplicates) {
-        runs.find(key).ifPresent(run -> {
-            entries.computeIfAbsent(index, _ -> new LayeredMap<>())
-                    .put(key, new Entry(run, origin, claims, duplicates));
-            if (claims != null) {
-                // Only an adoption into an index without other claims can have other columns.
-                columns.merge(
-                        index,
-                        claims.columns(),
-                        (first, now) -> first.equals(now) || KeyColumn.match(first, now) ? first : now);
-                everHeld.add(new IndexHistory.Held(key, claims));
+        if (runs.find(key).isEmpty()) {
+            return;
+        }
+        entries = entries.plus(index, holdingsIn(index).plus(key, new Holding(origin, claims, duplicates)));
+        if (claims != null) {
+            List<KeyColumn> first = columns.get(index);
+            // Only an adoption into an index without other claims can have other columns.
+            if (first == null || !(first.equals(claims.columns()) || KeyColumn.match(first, claims.columns()))) {
+                columns = columns.plus(index, claims.columns());
+                varied = first == null ? varied : varied.plus(index);
             }
-        });
+            everHeld = everHeld.plus(new IndexHistory.Held(key, claims));
+        }
+    }
+
+    private PMap<String, Holding> holdingsIn(String index) {
+        return entries.getOrDefault(index, HashTreePMap.empty());
+    }
+
+    /** The runs with an entry in one of these, oldest first. */
+    List<Run> runsIn(Collection<String> indexes) {
+        return runs.withKeys(indexes.stream().flatMap(index -> holdingsIn(index).keySet().stream()));
     }
 
     /** Sorted. */
@@ -234,7 +279,8 @@ public final class Indexes {
 
     /** Oldest first, with those of replaced runs. */
     public List<Entry> entriesOf(String index) {
-        return runs.inTurns().stream()
+        return runsIn(List.of(index)).stream()
+                .sorted(Comparator.comparingLong(run -> run.profile().use().turn()))
                 .flatMap(run -> entryOf(index, run.key()).stream())
                 .toList();
     }
@@ -273,11 +319,13 @@ public final class Indexes {
 
     /** Sorted, with those that it was adopted into. Forgetting its claims does not undo a declaration. */
     List<String> declaredBy(@Nullable String key) {
-        return Objects.requireNonNullElse(declared.get(key), List.of());
+        return key == null ? List.of() : declared.getOrDefault(key, List.of());
     }
 
     private Optional<Entry> entryOf(String index, @Nullable String key) {
-        return Optional.ofNullable(entries.get(index)).map(byKey -> byKey.get(key));
+        return Optional.ofNullable(key)
+                .map(holdingsIn(index)::get)
+                .map(held -> new Entry(runs.find(key).orElseThrow(), held.origin, held.claims, held.duplicates));
     }
 
     private Optional<IndexHistory.Held> heldBy(String index, @Nullable String key) {
@@ -294,8 +342,11 @@ public final class Indexes {
     }
 
     private IndexHistory historyOf(String index, @Nullable String key, @Nullable String replaces) {
-        List<Run> others =
-                Lists.filter(runs.standingBeside(replaces), run -> !run.key().equals(key));
+        List<Run> others = Lists.filter(
+                runsIn(List.of(index)),
+                run -> runs.stands(run)
+                        && !run.key().equals(replaces)
+                        && !run.key().equals(key));
         // A key may have been claimed ever since the first run of the line.
         List<String> line = Lists.map(runs.lineFrom(replaces), Run::key);
         List<String> later = (line.isEmpty() ? Stream.<Run>empty() : runs.inTurns().stream())
@@ -422,13 +473,12 @@ public final class Indexes {
                 .flatMap(other -> entryOf(index, other.key()).stream());
     }
 
-    /** The standing runs that have no entry in the index, or a skip, oldest first. */
-    List<Run> neverClaiming(String index) {
-        return runs.matching(
-                new NeverClaiming(index),
-                (now, run) -> now.stands(run)
-                        && now.indexes().entryOf(index, run.key()).stream()
-                                .allMatch(entry -> entry.origin == Origin.SKIPPED));
+    /** Those of the runs that stand, and have no entry in the index, or a skip. */
+    List<Run> neverClaiming(String index, List<Run> among) {
+        return Lists.filter(
+                among,
+                run -> runs.stands(run)
+                        && entryOf(index, run.key()).stream().allMatch(entry -> entry.origin == Origin.SKIPPED));
     }
 
     /** By the run's key. */
@@ -463,9 +513,5 @@ public final class Indexes {
                         && skipsIn(each.index()).getOrDefault(run.key(), List.of()).reversed().stream()
                                 .limit(1)
                                 .noneMatch(each::equals));
-    }
-
-    static boolean drewFrom(Run run, Collection<String> series) {
-        return !Collections.disjoint(run.result().drawn().keySet(), series);
     }
 }

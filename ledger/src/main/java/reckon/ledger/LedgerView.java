@@ -1,5 +1,6 @@
 package reckon.ledger;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,6 +102,9 @@ public interface LedgerView {
     /** The committed runs of one project, as {@code published/} shows them there once all are visible. */
     PublishedRuns published(String project);
 
+    /** As {@link #published}, without the runs that are only committed. */
+    PublishedRuns visible(String project);
+
     /** Of the run's project. */
     default PublishedRuns publishedBeside(Run run) {
         return published(run.profile().project());
@@ -184,7 +188,7 @@ public interface LedgerView {
      * returns those, so a run is judged again at its turn and at its commit.
      */
     default Optional<Reply.Refused> unlessReached(Map<String, Long> lastSeen) {
-        SortedMap<String, Long> ends = committedSeries();
+        SortedMap<String, Long> ends = lastSeen.isEmpty() ? Collections.emptySortedMap() : committedSeries();
         return lastSeen.entrySet().stream()
                 .filter(seen -> ends.getOrDefault(seen.getKey(), 0L) < seen.getValue())
                 .min(Map.Entry.comparingByKey())

@@ -46,17 +46,26 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
     }
 
     boolean sharesASeriesWith(Look other) {
-        return !Collections.disjoint(Lists.join(series, drawn), Lists.join(other.series, other.drawn))
+        return !Collections.disjoint(series, other.series)
+                || !Collections.disjoint(drawn, other.series)
+                || !Collections.disjoint(other.drawn, series)
+                || meet(drawn, other.drawn)
                 || beginsANameOf(other)
                 || other.beginsANameOf(this);
     }
 
+    /** A run can draw from thousands of series, so it goes through the smaller set. */
+    static boolean meet(Set<String> some, Set<String> others) {
+        return some.size() <= others.size() ? !Collections.disjoint(others, some) : meet(others, some);
+    }
+
     /** An empty prefix tells nothing until the commit, which knows the names. */
     private boolean beginsANameOf(Look other) {
-        return prefixes.stream()
-                .filter(prefix -> !prefix.isEmpty())
-                .anyMatch(prefix ->
-                        Lists.join(other.named(), other.drawn).stream().anyMatch(name -> name.startsWith(prefix)));
+        return !prefixes.isEmpty()
+                && prefixes.stream()
+                        .filter(prefix -> !prefix.isEmpty())
+                        .anyMatch(prefix -> Lists.join(other.named(), other.drawn).stream()
+                                .anyMatch(name -> name.startsWith(prefix)));
     }
 
     private List<String> named() {

@@ -2,33 +2,35 @@ package reckon.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
-/** A decision that is ready for the log, and the reply that holds if it counts. */
+/** A decision that is ready for the log, and the replies that hold if it counts. */
 public final class Proposal {
     private static final int HEADER_BYTES = 1 + Long.BYTES + 2 * Integer.BYTES;
 
     private final byte[] whole;
-    private final Reply reply;
+    private final List<Reply> replies;
     private final boolean changes;
 
     /** Fails unless the decision can be stored and read back, since no member may skip an entry. */
-    Proposal(Decision decision, Reply reply) {
+    Proposal(Decision decision, List<Reply> replies) {
         whole = decision.changes().stream().anyMatch(Change.Planned.class::isInstance)
                 ? Replica.FORMAT.packAsItIs(decision)
                 : Replica.FORMAT.pack(decision);
         var _ = Replica.FORMAT.unpack(whole, Decision.class, "The entry");
         changes = !decision.changes().isEmpty();
-        this.reply = reply;
+        this.replies = List.copyOf(replies);
     }
 
-    /** Of a {@link Command.NoOp}, which needs no book. */
-    public static Proposal nothing(long term) {
-        return new Proposal(new Decision(term, 0, List.of()), new Reply.Done());
+    /** Of so many {@link Command.NoOp}s, which need no book. */
+    public static Proposal nothing(long term, int commands) {
+        return new Proposal(new Decision(term, 0, List.of()), Collections.nCopies(commands, new Reply.Done()));
     }
 
-    public Reply reply() {
-        return reply;
+    /** One for each command, in their order. */
+    public List<Reply> replies() {
+        return replies;
     }
 
     /** If so, the next command cannot be judged until it is known whether this one counts. */

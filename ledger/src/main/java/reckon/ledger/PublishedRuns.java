@@ -12,11 +12,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.MurmurHash3;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.PublishedPath;
@@ -37,8 +43,8 @@ public final class PublishedRuns {
             Comparator.<Run>comparingLong(run -> run.profile().use().turn()).thenComparingLong(Run::admittedAtMillis);
 
     private final String project;
-    private final List<Run> all;
-    private final LayeredMap<Run> byKey;
+    private final RunTable byKey;
+    private final long lastTurn;
     /** They show nothing, but a run that replaces one of them also replaces what that was to. */
     private final Map<String, Run> voidByKey;
 
@@ -48,6 +54,9 @@ public final class PublishedRuns {
     /** Made when it is first needed. */
     private volatile @Nullable Indexes indexes;
 
+    /** Likewise. The places of the runs with each look, so that a pipeline need not visit the runs of others. */
+    private volatile @Nullable PMap<Look, PVector<Long>> looks;
+
     /** Likewise. */
     private volatile @Nullable StaleTables stale;
 
@@ -56,27 +65,53 @@ public final class PublishedRuns {
 
     /** @param hash of the runs' ids */
     private record Selection(BiPredicate<PublishedRuns, Run> test, List<Run> runs, long hash) {
-        Selection followedBy(Run run, PublishedRuns now) {
-            return test.test(now, run) ? new Selection(test, with(runs, run), hash + hashOf(run.id())) : this;
+        Selection with(Run run, PublishedRuns now) {
+            int found = Collections.binarySearch(
+                    runs, run, Comparator.comparingLong(each -> now.byKey.placeOf(each.key())));
+            boolean passes = test.test(now, run);
+            if (found < 0 && !passes) {
+                return this;
+            }
+            List<Run> changed = new ArrayList<>(runs);
+            if (found >= 0) {
+                changed.remove(found);
+            }
+            if (passes) {
+                changed.add(found >= 0 ? found : -found - 1, run);
+            }
+            return new Selection(
+                    test,
+                    Collections.unmodifiableList(changed),
+                    hash + (changed.size() - runs.size()) * hashOf(run.id()));
         }
     }
 
-    private record Drawing(Set<String> series, @Nullable String beside) {}
+    private static final Selection NOTHING = new Selection((_, _) -> false, List.of(), 0);
 
     private record Reader(List<String> paths, @Nullable String replaces) {}
 
     /** @param runs the committed and void ones, oldest first */
     public PublishedRuns(List<Run> runs) {
-        this(Project.NONE, runs, List.of());
+        this(Project.NONE, runs, inOrder(), List.of());
     }
 
-    PublishedRuns(String project, List<Run> runs, List<Amendment.Batch> amendments) {
+    private static ToLongFunction<Run> inOrder() {
+        AtomicLong next = new AtomicLong();
+        return _ -> next.getAndIncrement();
+    }
+
+    /** @param places rise along the runs that are not void */
+    PublishedRuns(String project, List<Run> runs, ToLongFunction<Run> places, List<Amendment.Batch> amendments) {
         this.project = project;
         this.amendments = amendments;
-        all = Lists.filter(runs, run -> run.state() != Run.State.VOID);
-        LayeredMap<Run> found = new LayeredMap<>();
-        all.forEach(run -> found.put(run.key(), run));
-        byKey = found.settled();
+        List<Run> all = Lists.filter(runs, run -> run.state() != Run.State.VOID);
+        RunTable found = RunTable.EMPTY;
+        for (Run run : all) {
+            found = found.with(run, places.applyAsLong(run));
+        }
+        byKey = found;
+        lastTurn =
+                runs.stream().mapToLong(run -> run.profile().use().turn()).max().orElse(0);
         voidByKey = new HashMap<>();
         Lists.filter(runs, run -> run.state() == Run.State.VOID).forEach(run -> voidByKey.put(run.key(), run));
         replacements = new HashMap<>();
@@ -89,37 +124,90 @@ public final class PublishedRuns {
         }
     }
 
-    private PublishedRuns(PublishedRuns earlier, Run run) {
+    private PublishedRuns(PublishedRuns earlier, Run run, long place) {
         project = earlier.project;
         amendments = earlier.amendments;
         voidByKey = earlier.voidByKey;
         replacements = earlier.replacements;
-        all = with(earlier.all, run);
-        byKey = earlier.byKey.copy().settled();
-        byKey.put(run.key(), run);
+        byKey = earlier.byKey.with(run, place);
+        lastTurn = Math.max(earlier.lastTurn, run.profile().use().turn());
     }
 
-    /** With one more run, and all that was worked out so far. Empty if that run could change an answer about another. */
-    Optional<PublishedRuns> followedBy(Run run) {
-        if (!run.state().isCommitted()
-                || run.profile().replaces() != null
-                || linkOf(run.key()) != null
-                || replacements.containsKey(run.key())) {
+    /**
+     * With one more run, or a later state of one, and all that was worked out so far. Empty if that could change an answer
+     * about another run.
+     */
+    Optional<PublishedRuns> with(Run run, long place) {
+        Run before = linkOf(run.key());
+        boolean isPlain = before == null
+                ? run.profile().replaces() == null && !replacements.containsKey(run.key())
+                : before.state().isCommitted() && billsAlike(before, run);
+        if (!run.state().isCommitted() || !isPlain) {
             return Optional.empty();
         }
-        PublishedRuns next = new PublishedRuns(this, run);
+        PublishedRuns next = new PublishedRuns(this, run, place);
         Indexes made = indexes;
-        next.indexes = made == null ? null : made.followedBy(run, next).orElse(null);
+        next.indexes = made == null
+                ? null
+                : before != null ? made.of(next) : made.with(run, next).orElse(null);
+        PMap<Look, PVector<Long>> known = looks;
+        next.looks = known == null || before != null ? known : withLookOf(run, place, known);
         if (selections.size() <= MOST_SELECTIONS) {
-            selections.forEach((question, known) -> next.selections.put(question, known.followedBy(run, next)));
+            selections.forEach((question, answer) -> next.selections.put(question, answer.with(run, next)));
         }
         return Optional.of(next);
     }
 
-    static <T> List<T> with(List<T> list, T last) {
-        List<T> longer = new ArrayList<>(list);
-        longer.add(last);
-        return Collections.unmodifiableList(longer);
+    private static boolean billsAlike(Run one, Run other) {
+        return one.id().equals(other.id())
+                && one.admittedAtMillis() == other.admittedAtMillis()
+                && one.profile().equals(other.profile())
+                && one.result().drawn().equals(other.result().drawn());
+    }
+
+    /** With some more of the runs of a later state, of which this has all the others that are wanted. */
+    public PublishedRuns plus(List<Run> more, PublishedRuns whole) {
+        if (!more.isEmpty()) {
+            // So that the next caller finds them made.
+            var _ = indexes();
+        }
+        Optional<PublishedRuns> sum = Optional.of(this);
+        for (Run run : more) {
+            sum = sum.flatMap(some -> some.with(run, whole.byKey.placeOf(run.key())));
+        }
+        return sum.orElseGet(() -> whole.only(run -> find(run.key()).isPresent() || more.contains(run)));
+    }
+
+    private static PMap<Look, PVector<Long>> withLookOf(Run run, long place, PMap<Look, PVector<Long>> looks) {
+        Look look = Look.of(run);
+        return looks.plus(look, looks.getOrDefault(look, TreePVector.empty()).plus(place));
+    }
+
+    /** The runs with such a look, oldest first. It visits each look once, and no other run. */
+    List<Run> looking(Predicate<Look> wanted) {
+        PMap<Look, PVector<Long>> made = looks;
+        if (made == null) {
+            made = HashTreePMap.empty();
+            for (Run run : all()) {
+                made = withLookOf(run, byKey.placeOf(run.key()), made);
+            }
+            looks = made;
+        }
+        return made.entrySet().stream()
+                .filter(alike -> wanted.test(alike.getKey()))
+                .flatMap(alike -> alike.getValue().stream())
+                .sorted()
+                .map(byKey::at)
+                .toList();
+    }
+
+    /** The runs of these keys, which it must have, oldest first. */
+    List<Run> withKeys(Stream<String> keys) {
+        return keys.mapToLong(byKey::placeOf)
+                .sorted()
+                .distinct()
+                .mapToObj(byKey::at)
+                .toList();
     }
 
     /**
@@ -133,7 +221,7 @@ public final class PublishedRuns {
 
     private Selection select(Object question, BiPredicate<PublishedRuns, Run> test) {
         return selections.computeIfAbsent(question, _ -> {
-            List<Run> runs = Lists.filter(all, run -> test.test(this, run));
+            List<Run> runs = Lists.filter(all(), run -> test.test(this, run));
             return new Selection(
                     test, runs, runs.stream().mapToLong(run -> hashOf(run.id())).sum());
         });
@@ -142,16 +230,20 @@ public final class PublishedRuns {
     /** Those of {@link #standingBeside} that drew from one of the series. */
     List<Run> drawingFrom(Collection<String> series, @Nullable String beside) {
         Set<String> names = Set.copyOf(series);
-        return matching(
-                new Drawing(names, beside),
-                (now, run) -> now.stands(run) && !run.key().equals(beside) && Indexes.drewFrom(run, names));
+        return Lists.filter(
+                looking(look -> Look.meet(look.drawn(), names)),
+                run -> stands(run) && !run.key().equals(beside));
     }
 
     /** As if the others were not committed yet. */
     public PublishedRuns only(Predicate<Run> wanted) {
-        return all.stream().allMatch(wanted)
+        return all().stream().allMatch(wanted)
                 ? this
-                : new PublishedRuns(project, Lists.join(Lists.filter(all, wanted), voidByKey.values()), amendments);
+                : new PublishedRuns(
+                        project,
+                        Lists.join(Lists.filter(all(), wanted), voidByKey.values()),
+                        run -> byKey.placeOf(run.key()),
+                        amendments);
     }
 
     /** As they stood once this one had committed. */
@@ -203,9 +295,9 @@ public final class PublishedRuns {
     /** Oldest first, without the run of this key. */
     List<Run> standingBeside(@Nullable String key) {
         return key == null && replacements.isEmpty()
-                ? all
+                ? all()
                 : Lists.filter(
-                        all,
+                        all(),
                         run -> !replacements.containsKey(run.key())
                                 && !run.key().equals(key));
     }
@@ -216,7 +308,11 @@ public final class PublishedRuns {
 
     /** Oldest first, with those that are replaced or retired. */
     public List<Run> all() {
-        return all;
+        return byKey.all();
+    }
+
+    public int size() {
+        return byKey.size();
     }
 
     /** As {@link #all}, in the order in which each has seen the ones before it. */
@@ -228,10 +324,7 @@ public final class PublishedRuns {
 
     /** A void run's is not given out again, since others may have started after it. */
     long lastTurn() {
-        return Stream.concat(all.stream(), voidByKey.values().stream())
-                .mapToLong(run -> run.profile().use().turn())
-                .max()
-                .orElse(0);
+        return lastTurn;
     }
 
     /** The key of the run that has replaced this one. */
@@ -315,9 +408,11 @@ public final class PublishedRuns {
     }
 
     private Selection selectShown(List<PublishedPath> paths, @Nullable String replaces) {
-        return select(
-                new Reader(Lists.map(paths, PublishedPath::toString), replaces),
-                (now, run) -> now.showsAny(run, paths, replaces));
+        return paths.isEmpty()
+                ? NOTHING
+                : select(
+                        new Reader(Lists.map(paths, PublishedPath::toString), replaces),
+                        (now, run) -> now.showsAny(run, paths, replaces));
     }
 
     private boolean showsAny(Run run, List<PublishedPath> paths, @Nullable String replaces) {

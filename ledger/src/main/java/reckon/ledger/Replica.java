@@ -112,7 +112,7 @@ public final class Replica {
         formerSnapshot = null;
         formerSnapshotBytes = null;
         formerTail.clear();
-        book.advanceTo(decision.number());
+        book.advanceTo(decision.number() + decision.further());
         decision.changes().forEach(book::store);
         return new Applied(
                 submission, true, true, decision.changes().stream().anyMatch(Change.Identified.class::isInstance));

@@ -40,7 +40,15 @@ final class StaleReaders {
                                 : new Provenance(
                                         planned.readings(),
                                         published.lastTurn(),
-                                        new TreeMap<>(published.stale().inTheWayOf(run)))));
+                                        new TreeMap<>(inTheWayOf(run, published)))));
+    }
+
+    /** Finding the stale tables takes a pass over all runs, which one that reads none of them is spared. */
+    private static Map<String, List<String>> inTheWayOf(Run run, PublishedRuns published) {
+        Provenance own = run.profile().provenance();
+        return own != null && own.readings().isEmpty()
+                ? Map.of()
+                : published.stale().inTheWayOf(run);
     }
 
     /** An exact key reads a replaced run on purpose only if the correction was there first. */
@@ -56,7 +64,7 @@ final class StaleReaders {
     }
 
     private static Optional<String> stale(Run run, PublishedRuns published) {
-        Map<String, List<String>> tables = published.stale().inTheWayOf(run);
+        Map<String, List<String>> tables = inTheWayOf(run, published);
         if (tables.isEmpty() || run.profile().use().waivers().allowStale()) {
             return Optional.empty();
         }

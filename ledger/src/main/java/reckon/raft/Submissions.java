@@ -1,9 +1,14 @@
 package reckon.raft;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -11,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +26,17 @@ import reckon.ledger.Proposal;
 import reckon.ledger.Replica;
 import reckon.ledger.Reply;
 import reckon.ledger.Witness;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
-/** The leader's commands until they are applied. They are judged in order, each on what the one before has left. */
+/**
+ * The leader's commands until they are applied. They are judged in order, each on what the one before has left. Those that
+ * arrive during one round share the next, as one entry with a verdict for each.
+ */
 final class Submissions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Submissions.class);
     private static final int MAX_PENDING = 1024;
+    private static final int MOST_IN_A_ROUND = 128;
     private static final long LOOK_AT_ROLE_MILLIS = 50;
     /** For its turn, so that even the shortest timeout lets a command be judged by an idle leader. */
     private static final long LEAST_WAIT_MILLIS = 1_000;
@@ -33,16 +44,42 @@ final class Submissions implements AutoCloseable {
     static final String NOT_LEADER = "This coordinator is not the leader";
 
     private static final class Pending {
-        final long number = ThreadLocalRandom.current().nextLong();
+        final RaftNode node;
+        final long term;
+        final Command command;
+        /** If present, it is proposed in the place of the command, alone. */
+        final @Nullable LongFunction<Proposal> baseline;
+
+        final Duration timeout;
         final long submittedNanos = System.nanoTime();
+        final CompletableFuture<Void> turn = new CompletableFuture<>();
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         /** By the thread that judges it, or by its timeout. */
         final AtomicBoolean taken = new AtomicBoolean();
 
-        volatile @Nullable Reply reply;
+        Pending(
+                RaftNode node,
+                long term,
+                Command command,
+                @Nullable LongFunction<Proposal> baseline,
+                Duration timeout) {
+            this.node = node;
+            this.term = term;
+            this.command = command;
+            this.baseline = baseline;
+            this.timeout = timeout;
+        }
+
+        boolean mayFollow(Pending first) {
+            return node.equals(first.node) && term == first.term && baseline == null && first.baseline == null;
+        }
     }
 
-    private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+    private record Round(List<Pending> members, List<Reply> replies) {}
+
+    private final Set<Pending> pending = ConcurrentHashMap.newKeySet();
+    private final Queue<Pending> waiting = new ConcurrentLinkedQueue<>();
+    private final Map<Long, Round> rounds = new ConcurrentHashMap<>();
     private final ExecutorService judge = thread("ledger-submit");
     /** Callers' continuations run here, and never on a thread of the library. */
     private final ExecutorService replies = thread("ledger-replies");
@@ -61,75 +98,114 @@ final class Submissions implements AutoCloseable {
     }
 
     CompletableFuture<Outcome> submit(RaftNode node, Command command, Duration timeout) {
-        return submit(node, timeout, term -> {
-            Proposal proposal = command instanceof Command.NoOp
-                    ? Proposal.nothing(term)
-                    : node.machine().draft().decide(term, command);
-            if (proposal.parts() > Replica.MAX_PARTS) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA,
-                        "The run's plan or list of files takes %d MiB in the ledger, and the limit is %d"
-                                .formatted(proposal.parts(), Replica.MAX_PARTS));
-            }
-            return proposal;
-        });
+        return submit(new Pending(node, node.leadingTerm(), command, null, timeout));
     }
 
     CompletableFuture<Outcome> submitBaseline(RaftNode node, FormerLog log, Witness witness, Duration timeout) {
-        return submit(node, timeout, term -> log.baseline(term, witness));
+        return submit(new Pending(
+                node, node.leadingTerm(), new Command.NoOp(), term -> log.baseline(term, witness), timeout));
     }
 
-    private CompletableFuture<Outcome> submit(RaftNode node, Duration timeout, LongFunction<Proposal> decide) {
-        long term = node.leadingTerm();
-        if (term == 0 || judge.isShutdown()) {
+    private CompletableFuture<Outcome> submit(Pending own) {
+        if (own.term == 0 || judge.isShutdown()) {
             return notSubmitted(NOT_LEADER);
         }
         if (pending.size() >= MAX_PENDING) {
             return notSubmitted(MAX_PENDING + " commands are already waiting for the ledger");
         }
-        Pending own = new Pending();
-        pending.put(own.number, own);
-        CompletableFuture<Void> turn = new CompletableFuture<>();
-        executeUnlessClosed(judge, () -> {
-            turn.complete(null);
-            if (!own.taken.getAndSet(true)) {
-                propose(node, term, own, timeout, decide);
-            }
-        });
-        var _ = turn.orTimeout(Math.max(timeout.toMillis(), LEAST_WAIT_MILLIS), TimeUnit.MILLISECONDS)
+        pending.add(own);
+        waiting.add(own);
+        executeUnlessClosed(judge, this::proposeNextRound);
+        var _ = own.turn
+                .orTimeout(Math.max(own.timeout.toMillis(), LEAST_WAIT_MILLIS), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> {
                     if (!own.taken.getAndSet(true)) {
-                        settle(own, new Outcome.NotSubmitted(noMajority(timeout)));
+                        settle(own, new Outcome.NotSubmitted(noMajority(own.timeout)));
                     }
                     return null;
                 });
-        return own.outcome.whenComplete((_, _) -> pending.remove(own.number));
+        return own.outcome.whenComplete((_, _) -> pending.remove(own));
     }
 
     static CompletableFuture<Outcome> notSubmitted(String reason) {
         return CompletableFuture.completedFuture(new Outcome.NotSubmitted(reason));
     }
 
-    private void propose(RaftNode node, long term, Pending own, Duration timeout, LongFunction<Proposal> decide) {
-        if (node.leadingTerm() != term) {
-            settle(own, new Outcome.NotSubmitted(NOT_LEADER));
+    private void proposeNextRound() {
+        List<Pending> round = new ArrayList<>();
+        for (Pending next = waiting.peek();
+                next != null && round.size() < MOST_IN_A_ROUND && (round.isEmpty() || next.mayFollow(round.getFirst()));
+                next = waiting.peek()) {
+            waiting.remove().turn.complete(null);
+            if (!next.taken.getAndSet(true)) {
+                round.add(next);
+            }
+        }
+        if (!round.isEmpty()) {
+            propose(round, System.nanoTime());
+        }
+    }
+
+    /** @param takenNanos judging does not count against a timeout, or a command that is too large would only ever time out */
+    private void propose(List<Pending> round, long takenNanos) {
+        Pending first = round.getFirst();
+        if (first.node.leadingTerm() != first.term) {
+            round.forEach(own -> settle(own, new Outcome.NotSubmitted(NOT_LEADER)));
             return;
         }
-        // Judging does not count against the timeout, or a command that is too large would only ever time out.
-        long leftNanos = timeout.toNanos() - (System.nanoTime() - own.submittedNanos);
-        Proposal proposal;
+        Proposal proposal = null;
         try {
-            proposal = decide.apply(term);
+            proposal = decide(round);
         } catch (RuntimeException | VirtualMachineError e) {
-            settle(own, new Outcome.Rejected(reasonOf(e)));
-            return;
+            if (round.size() == 1) {
+                settle(first, new Outcome.Rejected(reasonOf(e)));
+                return;
+            }
         }
-        own.reply = proposal.reply();
-        own.outcome.completeOnTimeout(new Outcome.Unknown(noMajority(timeout)), leftNanos, TimeUnit.NANOSECONDS);
+        if (proposal == null || (round.size() > 1 && proposal.parts() > 1)) {
+            // One that is large, or cannot be stored, ends up alone.
+            propose(round.subList(0, round.size() / 2), takenNanos);
+            propose(round.subList(round.size() / 2, round.size()), takenNanos);
+        } else {
+            append(round, proposal, takenNanos);
+        }
+    }
+
+    private static Proposal decide(List<Pending> round) {
+        Pending first = round.getFirst();
+        if (first.baseline != null) {
+            return first.baseline.apply(first.term);
+        }
+        List<Command> commands = Lists.map(round, own -> own.command);
+        Proposal proposal = commands.stream().allMatch(Command.NoOp.class::isInstance)
+                ? Proposal.nothing(first.term, commands.size())
+                : first.node.machine().draft().decide(first.term, commands);
+        if (proposal.parts() > Replica.MAX_PARTS) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "The run's plan or list of files takes %d MiB in the ledger, and the limit is %d"
+                            .formatted(proposal.parts(), Replica.MAX_PARTS));
+        }
+        return proposal;
+    }
+
+    private void append(List<Pending> round, Proposal proposal, long takenNanos) {
+        RaftNode node = round.getFirst().node;
+        long term = round.getFirst().term;
+        long number = ThreadLocalRandom.current().nextLong();
+        rounds.put(number, new Round(round, proposal.replies()));
+        var _ = CompletableFuture.allOf(round.stream()
+                        .map(own -> own.outcome.completeOnTimeout(
+                                new Outcome.Unknown(noMajority(own.timeout)),
+                                own.timeout.toNanos() - (takenNanos - own.submittedNanos),
+                                TimeUnit.NANOSECONDS))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> rounds.remove(number));
         // Even "not the leader" is no refusal: the library also says it of entries that it has already sent out.
-        CompletableFuture<Void> appended = CompletableFuture.allOf(proposal.entries(own.number).stream()
+        CompletableFuture<Void> appended = CompletableFuture.allOf(proposal.entries(number).stream()
                 .map(entry -> node.append(entry).exceptionally(failure -> {
-                    settle(own, new Outcome.Unknown(RaftNode.rootOf(failure).toString()));
+                    round.forEach(own -> settle(
+                            own, new Outcome.Unknown(RaftNode.rootOf(failure).toString())));
                     return null;
                 }))
                 .toArray(CompletableFuture<?>[]::new));
@@ -153,14 +229,14 @@ final class Submissions implements AutoCloseable {
     }
 
     void applied(Replica.Applied applied) {
-        Pending own = pending.get(applied.submission());
-        Reply reply = own == null ? null : own.reply;
-        if (own != null && reply != null) {
-            settle(
-                    own,
-                    applied.counts()
-                            ? new Outcome.Applied(reply)
-                            : new Outcome.NotSubmitted("The ledger changed before the command reached it"));
+        Round round = rounds.get(applied.submission());
+        if (round != null) {
+            IntStream.range(0, round.members.size())
+                    .forEach(i -> settle(
+                            round.members.get(i),
+                            applied.counts()
+                                    ? new Outcome.Applied(round.replies.get(i))
+                                    : new Outcome.NotSubmitted("The ledger changed before the command reached it")));
         }
     }
 
@@ -172,6 +248,6 @@ final class Submissions implements AutoCloseable {
     public void close() {
         judge.shutdown();
         replies.shutdown();
-        pending.values().forEach(own -> own.outcome.complete(new Outcome.Unknown("The coordinator is stopping")));
+        pending.forEach(own -> own.outcome.complete(new Outcome.Unknown("The coordinator is stopping")));
     }
 }

@@ -41,7 +41,7 @@ final class Log {
 
     Reply append(Proposal proposal) {
         proposal.entries(entries.size()).forEach(this::append);
-        return proposal.reply();
+        return proposal.replies().getFirst();
     }
 
     Log upgraded(Witness witness) {

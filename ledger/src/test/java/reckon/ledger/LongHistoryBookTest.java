@@ -40,7 +40,18 @@ class LongHistoryBookTest {
             book.store(change(step));
             assertThat(copy.runs()).isEqualTo(before);
             assertThat(book.runs()).isEqualTo(List.copyOf(byKey.values()));
-            assertThat(answersOf(book)).as("step %d", step).isEqualTo(answersOf(new Book(book.stored())));
+            Book twin = new Book(book.stored());
+            assertThat(answersOf(book, book.published()))
+                    .as("step %d", step)
+                    .isEqualTo(answersOf(twin, twin.published()));
+            List<Run> shown = Lists.filter(
+                    book.published().all(),
+                    run -> run.state() == Run.State.COMMITTED && run.key().hashCode() % 2 == 0);
+            assertThat(answersOf(book, book.visible("").plus(shown, book.published())))
+                    .as("step %d", step)
+                    .isEqualTo(answersOf(
+                            twin,
+                            twin.published().only(run -> run.state() == Run.State.PUBLISHED || shown.contains(run))));
         }
         assertThat(book.published().all()).hasSizeGreaterThan(200);
     }
@@ -120,8 +131,7 @@ class LongHistoryBookTest {
         return new Claims(index, List.of(new KeyColumn("id", type)), null, index + step, 1);
     }
 
-    private static List<Object> answersOf(Book book) {
-        PublishedRuns published = book.published();
+    private static List<Object> answersOf(Book book, PublishedRuns published) {
         Indexes indexes = published.indexes();
         var use = new IndexUse(List.of(), INDEXES, List.of(), List.of(), Waivers.NONE);
         var reader = new RunProfile(true, List.of(), List.of("night-*/t0/*.parquet"), null, null, use);
@@ -129,6 +139,7 @@ class LongHistoryBookTest {
         List<Object> answers = new ArrayList<>(List.of(
                 book.failed(),
                 published.all(),
+                published.lastTurn(),
                 published.seenBy(reader),
                 drawing,
                 indexes.oneOfEachKind(drawing),
@@ -141,7 +152,9 @@ class LongHistoryBookTest {
                     indexes.history(index, null, null),
                     indexes.history(index, null, "night-3"),
                     indexes.entriesOf(index),
-                    indexes.neverClaiming(index),
+                    indexes.neverClaiming(index, published.all()),
+                    indexes.columnsOf(index),
+                    indexes.beside(index),
                     Set.copyOf(indexes.foldersOf(index, List.of("night-3", "night-99")))));
         }
         return answers;

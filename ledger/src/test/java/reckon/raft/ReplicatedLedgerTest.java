@@ -11,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,7 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Replica;
 import reckon.ledger.Reply;
+import reckon.ledger.Run;
 import reckon.peers.Identity;
 import reckon.peers.Role;
 import reckon.plan.TaskReport.OutputFile;
@@ -54,6 +57,51 @@ class ReplicatedLedgerTest {
                     .isInstanceOf(Outcome.Rejected.class);
             cluster.commit(new Command.StartSeries("INV", 1));
             cluster.assertSeriesEverywhere(Map.of("INV", 1L));
+        }
+    }
+
+    @Test
+    void commandsShareRoundsAndEachHasItsOwnVerdict() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            ReplicatedLedger leader = cluster.leader();
+            List<Command> commands = new ArrayList<>();
+            IntStream.range(0, 100)
+                    .forEach(i -> commands.add(new Command.Admit("night-" + i, "a", false, 7, 0, new byte[0])));
+            commands.set(30, new Command.Admit("night-29", "other", false, 7, 0, new byte[0]));
+            commands.set(60, new Command.StartSeries("half \ud83d", 1));
+            commands.set(90, new Command.Cancel("night-89"));
+            long before = TestCluster.lastEntryAppliedBy(leader);
+            // No command is judged while the ledger is being read.
+            List<Outcome> outcomes =
+                    leader
+                            .read(_ -> commands.stream()
+                                    .map(command -> leader.submit(command, TIMEOUT))
+                                    .toList())
+                            .stream()
+                            .map(CompletableFuture::join)
+                            .toList();
+
+            assertThat(outcomes.get(30))
+                    .isInstanceOfSatisfying(
+                            Outcome.Applied.class, it -> assertThat(it.reply()).isInstanceOf(Reply.Refused.class));
+            assertThat(outcomes.get(60)).isInstanceOf(Outcome.Rejected.class);
+            assertThat(outcomes)
+                    .filteredOn(it -> it instanceof Outcome.Applied(Reply reply) && reply instanceof Reply.Admitted)
+                    .hasSize(97);
+            assertThat(leader.read(LedgerView::undecided))
+                    .extracting(Run::id)
+                    .hasSize(96)
+                    .doesNotHaveDuplicates();
+            assertThat(TestCluster.lastEntryAppliedBy(leader) - before).isLessThan(40);
+
+            List<Run> runs = leader.read(LedgerView::runs);
+            long number = leader.read(LedgerView::appliedIndex);
+            cluster.stop("c0");
+            cluster.start("c0");
+            assertThat(cluster.leader().read(LedgerView::runs)).isEqualTo(runs);
+            assertThat(cluster.leader().read(LedgerView::appliedIndex))
+                    .isEqualTo(number)
+                    .isGreaterThanOrEqualTo(98);
         }
     }
 

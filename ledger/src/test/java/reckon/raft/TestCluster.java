@@ -36,6 +36,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
+import reckon.ledger.Proposal;
 import reckon.ledger.Reply;
 import reckon.ledger.Witness;
 import reckon.peers.Identity;
@@ -226,11 +227,15 @@ final class TestCluster implements AutoCloseable {
                         Thread::startVirtualThread);
     }
 
-    /** All at once. */
+    /** All at once, and each in an entry of its own. */
     void commitNoOps(int count) {
-        ReplicatedLedger leader = leader();
-        Stream.generate(() -> leader.submit(new Command.NoOp(), TIMEOUT)).limit(count).toList().stream()
-                .filter(outcome -> !(outcome.join() instanceof Outcome.Applied))
+        RaftNode leader = leader().node();
+        byte[] entry = Proposal.nothing(leader.leadingTerm(), 1).entries(0).getFirst();
+        Stream.generate(() -> leader.append(entry).handle((_, failure) -> failure == null))
+                .limit(count)
+                .toList()
+                .stream()
+                .filter(isApplied -> !isApplied.join())
                 .forEach(_ -> commit(new Command.NoOp()));
     }
 

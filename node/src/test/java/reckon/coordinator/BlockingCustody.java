@@ -31,7 +31,7 @@ public record BlockingCustody(Publisher publisher) {
     }
 
     public boolean enter(Publication run) {
-        return publisher.inCustody(custody -> custody.enter(run));
+        return publisher.inCustody(custody -> custody.enter(List.of(run)));
     }
 
     public Optional<WarehouseMark> publish(Publication run) {

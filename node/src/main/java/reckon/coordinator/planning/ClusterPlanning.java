@@ -65,7 +65,12 @@ public final class ClusterPlanning {
     private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(10);
-    private static final int PLANS_AT_ONCE = 4;
+    /** One for each core, as far as the heap has room for that many nights of many files. */
+    private static final int PLANS_AT_ONCE = (int) Math.max(
+            4,
+            Math.min(
+                    Runtime.getRuntime().availableProcessors(),
+                    Runtime.getRuntime().maxMemory() / (512 << 20)));
 
     private final LocalSite shared;
     private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);

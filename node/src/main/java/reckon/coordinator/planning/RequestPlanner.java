@@ -1,6 +1,7 @@
 package reckon.coordinator.planning;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,6 +17,7 @@ import reckon.input.catalog.Catalog;
 import reckon.input.store.Unreadable;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.warehouse.Warehouse;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -59,9 +61,18 @@ public record RequestPlanner(
 
     public PublishedRuns visibleRuns(String project) {
         publisher.awaitFirstPass();
-        return majority.read(view -> view.published(project))
-                .only(run -> run.state() == Run.State.PUBLISHED
-                        || publisher.visibleAtMillis(run.id()).isPresent());
+        record Read(PublishedRuns visible, PublishedRuns committed, List<Run> waiting) {}
+        Read read = majority.read(view -> new Read(
+                view.visible(project),
+                view.published(project),
+                view.unpublished().stream()
+                        .flatMap(run -> view.runById(run.receipt().runId()).stream())
+                        .toList()));
+        List<Run> shown = Lists.filter(
+                read.waiting,
+                run -> run.profile().project().equals(project)
+                        && publisher.visibleAtMillis(run.id()).isPresent());
+        return read.visible.plus(shown, read.committed);
     }
 
     private PublishedView viewOf(PipelineRequest request) {
