@@ -125,6 +125,22 @@ class BucketInputTest extends InputFixture {
     }
 
     @Test
+    void aScanTakesASmallFileInOneRequest() throws Exception {
+        for (int file = 0; file < 12; file++) {
+            upload(input.copy(
+                    "SELECT i, md5(i::VARCHAR) AS t FROM range(%d) t(i)".formatted(5_000 + file), file + ".parquet"));
+        }
+        Source source = pin(Input.spec("*.parquet"));
+        assertThat(source.files()).allMatch(file -> file.bytes() > 64 << 10);
+        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
+            s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
+            Input.assertSameRows(scan(source, "i", "t"), input.scan(input.pin(source.spec()), "i", "t"));
+            // A request that a busy machine makes late is sent again, with the same range.
+            assertThat(proxy.ranges.stream().distinct()).hasSize(12).allMatch(range -> range.startsWith("0-"));
+        }
+    }
+
+    @Test
     void aListOfGlobsListsEachPrefixOnce() throws Exception {
         List<String> globs = new ArrayList<>();
         for (int depot = 10; depot < 30; depot++) {

@@ -100,6 +100,12 @@ class S3WarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void aDirectoryBucketIsRefusedByItsName() {
+        assertThatThrownBy(() -> S3Layout.of("s3://bills--euc1-az2--x-s3/warehouse"))
+                .hasMessageContainingAll("directory bucket", "general purpose");
+    }
+
+    @Test
     void lateManifestOfAnotherRunDoesNotReplaceThePublishedOne() throws IOException {
         Publication run = stageRun("run-1", "night");
         Publication late = new Publication(receipt("run-2", "night"), List.of());

@@ -117,6 +117,23 @@ class ConnectionsTest {
     }
 
     @Test
+    void aProxyThatIsSetGetsTheRequests() throws IOException {
+        List<String> targets = new CopyOnWriteArrayList<>();
+        try (MockStore proxy = new MockStore(exchange -> {
+            targets.add(exchange.getRequestURI().toString());
+            return Answer.OK;
+        })) {
+            System.setProperty("http.proxyHost", proxy.endpoint().getHost());
+            System.setProperty(
+                    "http.proxyPort", Integer.toString(proxy.endpoint().getPort()));
+            new S3Store(MockStore.settingsOf(URI.create("http://store.invalid"))).delete(OBJECT);
+        } finally {
+            List.of("http.proxyHost", "http.proxyPort").forEach(System::clearProperty);
+        }
+        assertThat(targets).containsExactly("http://store.invalid/bucket/key");
+    }
+
+    @Test
     void everyReadOfARangeAcceptsGzipWithoutSigningThat() throws IOException {
         List<String> signatures = new CopyOnWriteArrayList<>();
         try (MockStore google = new MockStore(exchange -> {

@@ -50,6 +50,7 @@ public final class FaultyProxy implements AutoCloseable {
     }
 
     private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
+    private static final Pattern RANGE = Pattern.compile("(?im)^range: *bytes=(\\S+)");
     private static final String SLOW_DOWN = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 36\r\n\r\n"
             + "<Error><Code>SlowDown</Code></Error>";
 
@@ -61,6 +62,7 @@ public final class FaultyProxy implements AutoCloseable {
 
     public final AtomicInteger requests = new AtomicInteger();
     public final Queue<String> requestLines = new ConcurrentLinkedQueue<>();
+    public final Queue<String> ranges = new ConcurrentLinkedQueue<>();
     public final AtomicInteger faults = new AtomicInteger();
 
     private final URI store;
@@ -111,6 +113,7 @@ public final class FaultyProxy implements AutoCloseable {
             }
             String line = head.lines().findFirst().orElseThrow();
             requestLines.add(line);
+            RANGE.matcher(head).results().forEach(range -> ranges.add(range.group(1)));
             Fault fault = faultOfRequest.apply(requests.getAndIncrement(), line);
             faults.addAndGet(fault == Fault.NONE ? 0 : 1);
             if (head.contains("100-continue")) {

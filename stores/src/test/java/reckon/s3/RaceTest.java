@@ -79,6 +79,29 @@ class RaceTest {
     }
 
     @Test
+    void onceOneAnswerBeginsTheOtherIsNotRead() throws Exception {
+        Race race = Race.unasked(PATIENCE_NANOS);
+        CompletableFuture<Boolean> hasBegun = new CompletableFuture<>();
+        CompletableFuture<Throwable> ofTheFirst = new CompletableFuture<>();
+        int winner = race.run(
+                copy -> {
+                    waitForStore(race, copy, () -> copy == 1 || hasBegun.isDone());
+                    if (copy == 0) {
+                        ofTheFirst.complete(catchThrowable(race::beginAnswer));
+                        throw new CancellationException();
+                    }
+                    race.beginAnswer();
+                    race.allow(Duration.ofHours(1).toNanos());
+                    hasBegun.complete(true);
+                    var _ = ofTheFirst.join();
+                    return copy;
+                },
+                new Semaphore(1));
+        assertThat(winner).isOne();
+        assertThat(ofTheFirst.get()).isInstanceOf(CancellationException.class);
+    }
+
+    @Test
     void requestThatBacksOffIsNotRepeated() throws InterruptedException {
         new Race(PATIENCE_NANOS, () -> true)
                 .run(
