@@ -24,3 +24,6 @@ None of these was built.
 ## Measured
 
 Three million rows of two columns in the order of a hash, as CSV, from two workers of two slots on four busy cores: 10.8 s, one run, without the launcher's cache. The file was equal to DuckDB 1.5.1's, byte for byte. Nearly 8 s of processor time were the client's, which compiles with C1 only.
+
+With the client's heap held to 96 MB, its peak resident memory was 225 MB for a million rows (38 MB of CSV), and 266 MB for eight million (311 MB). Those took 8 and 48 s of its processor time, one run each, at a load of 150.
+So memory is bounded, but a large export is slow, at about 6 µs a row. `deliver` is the tool for that.
