@@ -40,6 +40,13 @@ final class HashJoin implements BatchStream {
 
     private final List<Rel.JoinKey> keyPairs;
     private final int[] outputOrder;
+    private final List<Type> leftTypes;
+
+    /** For a full join, by one more than the number of each right row. */
+    private final boolean @Nullable [] met;
+
+    /** Once the left rows have ended: the next right row that may be unmatched. */
+    private int nextRight = -1;
 
     private Batch probes = new Batch(0, List.of());
     private int[] matches = new int[0];
@@ -56,7 +63,9 @@ final class HashJoin implements BatchStream {
     private boolean @Nullable [] unknown;
 
     HashJoin(Rel.Join join, JoinTable table, BatchStream left, List<Column> leftLayout, List<Column> wanted) {
-        this.kind = join.kind();
+        // A full join is a left one, followed by the right rows that it never met.
+        this.kind = join.kind() == JoinKind.FULL ? JoinKind.LEFT : join.kind();
+        this.met = join.kind() == JoinKind.FULL ? new boolean[table.rows().rows() + 1] : null;
         this.marksNull = marksNull(join);
         this.table = table;
         this.left = left;
@@ -68,6 +77,7 @@ final class HashJoin implements BatchStream {
         List<Column> fromLeft = Layouts.only(leftLayout, Layouts.union(wanted, equalKeys));
         this.copiedKeys = Batches.positions(equalKeys, fromLeft);
         List<Column> fromRight = Layouts.only(table.layout(), wanted);
+        this.leftTypes = Streams.types(fromLeft);
         this.leftKept = Batches.positions(fromLeft, leftLayout);
         // Gathering NULLs needs a row to exist.
         this.rightKept = table.rows().rows() == 0
@@ -91,9 +101,9 @@ final class HashJoin implements BatchStream {
     public @Nullable Batch next() {
         while (true) {
             if (open == 0) {
-                Batch batch = left.next();
+                Batch batch = nextRight < 0 ? left.next() : null;
                 if (batch == null) {
-                    return null;
+                    return met == null ? null : unmatchedRight(met);
                 }
                 try (Scratch scratch = Scratch.open()) {
                     matches = find(keys.of(scratch.view(batch)));
@@ -108,6 +118,18 @@ final class HashJoin implements BatchStream {
                 return Batches.pick(joined, outputOrder);
             }
         }
+    }
+
+    private @Nullable Batch unmatchedRight(boolean[] matched) {
+        int[] rows = new int[Math.clamp(BYTES_PER_BATCH / Math.max(1, table.widestRowBytes()), 1, MATCHES_PER_BATCH)];
+        int count = 0;
+        for (nextRight = Math.max(0, nextRight); nextRight < matched.length - 1 && count < rows.length; nextRight++) {
+            rows[count] = nextRight;
+            count += matched[nextRight + 1] ? 0 : 1;
+        }
+        int found = count;
+        Batch nulls = new Batch(found, Lists.map(leftTypes, type -> Vectors.nulls(type, found)));
+        return found == 0 ? null : Batches.pick(withRight(nulls, rows), outputOrder);
     }
 
     private boolean needsSeveralBatches() {
@@ -149,7 +171,7 @@ final class HashJoin implements BatchStream {
                 Arrays.setAll(marks, row -> matches[row] == KeyTable.NONE ? 0 : 1);
                 yield Batches.extend(probes, List.of(new Vector.Longs(marks, unknown)));
             }
-            case FULL, SINGLE -> throw new IllegalArgumentException(kind + " joins are left to DuckDB");
+            case FULL, SINGLE -> throw new IllegalArgumentException("No probe is a " + kind + " join");
         };
     }
 
@@ -228,6 +250,9 @@ final class HashJoin implements BatchStream {
 
     private Batch withRight(Batch leftRows, int[] rightRows) {
         int count = leftRows.rows();
+        for (int row = 0; met != null && row < count; row++) {
+            met[rightRows[row] - KeyTable.NONE] = true;
+        }
         boolean anyMissing = kind == JoinKind.LEFT && anyMissing(rightRows, count);
         Batch right = Deferred.gather(rightKept, rightRows, count, anyMissing);
         Batch equalKeys = Batches.pick(leftRows, copiedKeys);

@@ -74,7 +74,7 @@ record JoinTable(
 
     /** With bits too, if they are wanted and there is ample room for them. */
     static Optional<JoinTable> of(Rel.Join join, Batch rows, List<Column> layout, long roomBytes) {
-        return of(rows, layout, join.rightKeys(), roomBytes).map(table -> {
+        return of(rows, layout, join.rightKeys(), roomBytes, join.kind() == Rel.JoinKind.FULL).map(table -> {
             SortedMap<Integer, KeyBits> bits = new TreeMap<>();
             int[] positions = Batches.positions(join.rightKeys(), layout);
             long spareBytes = (roomBytes - table.keys.sizeInBytes()) / 4;
@@ -108,6 +108,11 @@ record JoinTable(
 
     /** Empty if its index needs more than so many bytes. */
     static Optional<JoinTable> of(Batch rows, List<Column> layout, List<Column> keys, long roomBytes) {
+        return of(rows, layout, keys, roomBytes, false);
+    }
+
+    private static Optional<JoinTable> of(
+            Batch rows, List<Column> layout, List<Column> keys, long roomBytes, boolean keepsEveryRow) {
         Batch canonical = new Canonical(keys, layout).of(rows);
         List<Span> spans = canonical.vectors().stream()
                 .map(column -> Span.of(column, rows.rows()))
@@ -118,7 +123,7 @@ record JoinTable(
                     ? Optional.of(new JoinTable(rows, layout, new KeyIndex.Hashed(new KeyTable(canonical)), spans))
                     : Optional.empty();
         }
-        if (keys.stream().noneMatch(key -> key.type().hidesDifferences())) {
+        if (!keepsEveryRow && keys.stream().noneMatch(key -> key.type().hidesDifferences())) {
             List<Column> others = Lists.filter(layout, column -> !Layouts.contains(keys, column));
             long mostBytes = Math.min(
                     Batches.sizeInBytes(rows) + DenseKeys.sizeInBytes(places, rows.rows()),

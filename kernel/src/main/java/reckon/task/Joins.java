@@ -55,13 +55,14 @@ final class Joins {
                                 onlyKeys
                                         && (join.keys().size() == 1
                                                 || join.keys().stream().allMatch(JoinKey::nullsEqual));
-                            case FULL, SINGLE -> false;
+                            case FULL -> onlyKeys && !join.keys().isEmpty();
+                            case SINGLE -> false;
                         });
     }
 
     /** Whether it may lose left rows that a later join would drop, since it could raise on none. */
     static boolean passesFilters(Rel.Join join) {
-        return supports(join) && join.kind() != Rel.JoinKind.SINGLE && !Raising.canRaise(join.condition());
+        return supports(join) && join.kind() != Rel.JoinKind.SINGLE && join.kind() != Rel.JoinKind.FULL && !Raising.canRaise(join.condition());
     }
 
     /** @param above as for {@link Operators#openThinned}, if it {@link #passesFilters} */
@@ -81,7 +82,8 @@ final class Joins {
 
         Build build = build(join, rightLayout);
         Sharing sharing = task.sharing();
-        Optional<JoinTable> table = sharing.findOrBuild(
+        // A table that is shared or streamed may have lost its rows, which a full join needs.
+        Optional<JoinTable> table = join.kind() == Rel.JoinKind.FULL ? build.get() : sharing.findOrBuild(
                 sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout),
                 () -> build.get().or(build::streamed),
                 JoinTable::sizeInBytes);

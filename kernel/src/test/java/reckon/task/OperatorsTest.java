@@ -1,5 +1,6 @@
 package reckon.task;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.Type.BIGINT;
@@ -115,6 +116,18 @@ class OperatorsTest {
         Rel right = plans.generate(700, "i * i % 8192, i", BIGINT, BIGINT);
         List<JoinKey> keys = List.of(new JoinKey(at(left, 0), at(right, 0), false));
         check(new Rel.Join(JoinKind.LEFT, left, right, keys, Expr.Literal.TRUE, null));
+    }
+
+    /** The unique right keys have a flag, for which a left join would keep only a few bits. */
+    @ParameterizedTest
+    @ValueSource(strings = {"i + 5000", "nullif(i % 7000 + 5000, 5003)", "NULL"})
+    void aFullJoinEndsWithTheRightRowsThatMetNothing(String rightKey) {
+        Rel left = plans.generate(9000, "nullif(i % 6000, 17), 'left ' || i", BIGINT, VARCHAR);
+        for (int rows : List.of(0, 20_000)) {
+            Rel right = plans.generate(rows, rightKey + ", i % 2", BIGINT, BIGINT);
+            List<JoinKey> keys = List.of(new JoinKey(at(left, 0), at(right, 0), false));
+            check(new Rel.Join(JoinKind.FULL, left, right, keys, Expr.Literal.TRUE, null));
+        }
     }
 
     @Test
