@@ -15,6 +15,11 @@ public final class Sampling {
     public static final int PLACES = 8;
 
     private static final int ROWS = 16_384;
+
+    /** A table as small as a calendar of two centuries is taken whole, since filters choose a few rows of it in any way. */
+    private static final int SMALL_ROWS = 80_000;
+
+    private static final long SMALL_BYTES = 2 << 20;
     private static final int MAX_WHOLE_FILES = 32;
 
     private static final int SHORT_ROWS = 10;
@@ -32,10 +37,13 @@ public final class Sampling {
         if (source.fields().isEmpty() || source.spec() instanceof SourceSpec.Claimed) {
             return List.of();
         }
-        boolean whole = source.rows() <= ROWS && source.files().size() <= MAX_WHOLE_FILES;
+        boolean isSmall = source.rows() <= SMALL_ROWS
+                && source.files().size() <= PLACES
+                && source.files().stream().mapToLong(PinnedFile::bytes).sum() <= SMALL_BYTES;
+        boolean whole = (source.rows() <= ROWS || isSmall) && source.files().size() <= MAX_WHOLE_FILES;
         List<Place> places = whole ? everyFile(source) : spread(source);
         Pins pins = new Pins(source);
-        int rows = whole ? ROWS : ROWS / Math.max(1, places.size());
+        int rows = whole ? (int) Math.max(ROWS, source.rows()) : ROWS / Math.max(1, places.size());
         long bytes = Math.min(SOURCE_BYTES, RUN_BYTES / Math.max(1, sources)) / Math.max(1, places.size());
         return places.stream()
                 .map(place -> new SampleRequest(
