@@ -129,6 +129,18 @@ class RulesTest {
     }
 
     @Test
+    void aLeftJoinOfWhichOnlyTheUnmatchedRowsAreKeptIsAnAntiJoin() {
+        String sql = "SELECT name, shipment FROM c LEFT JOIN e ON e.customer %s c.customer WHERE %s";
+        assertThat(joins(sql.formatted("=", "e.customer IS NULL"))).containsExactly(JoinKind.ANTI);
+        assertThat(joins(sql.formatted("=", "e.customer IS NULL AND coalesce(leg, region) > 0")))
+                .containsExactly(JoinKind.ANTI);
+        assertThat(joins(sql.formatted("=", "leg IS NULL"))).containsExactly(JoinKind.LEFT);
+        assertThat(joins(sql.formatted("=", "e.customer IS NULL OR leg = 1"))).containsExactly(JoinKind.LEFT);
+        assertThat(joins(sql.formatted("IS NOT DISTINCT FROM", "e.customer IS NULL")))
+                .containsExactly(JoinKind.LEFT);
+    }
+
+    @Test
     void aMarkThatIsFilteredOnIsASemiOrAntiJoin() {
         String sql = "SELECT name FROM (SELECT name, %s AS found FROM c) WHERE %s";
         String in = "customer IN (SELECT customer FROM e)";

@@ -1,5 +1,6 @@
 package reckon.planner.rewrite.join;
 
+import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import reckon.planner.rewrite.Rels;
  *
  * <pre>
  * Filter(b.x &gt; 0, a LEFT JOIN b)  =>  Filter(b.x &gt; 0, a JOIN b)
+ * Filter(b.k IS NULL, a LEFT JOIN b ON a.k = b.k)  =>  a ANTI JOIN b
  * Filter(mark, a MARK JOIN b)     =>  a SEMI JOIN b
  * </pre>
  */
@@ -93,6 +95,9 @@ public record SimplifyJoins(Context.Site site) {
 
     /** {@code NOT mark} is an anti join only if the mark is never NULL, as it is for NOT IN with a NULL. */
     private Rel withoutMark(Rel input, Expr predicate) {
+        if (input instanceof Rel.Join outer && outer.kind() == JoinKind.LEFT) {
+            return withoutMatches(outer, predicate);
+        }
         if (!(input instanceof Rel.Join join) || join.kind() != JoinKind.MARK) {
             return new Rel.Filter(input, predicate);
         }
@@ -111,6 +116,26 @@ public record SimplifyJoins(Context.Site site) {
                 Rel.Project.extend(
                         tested, List.of(new Assignment(mark, matches ? Expr.Literal.TRUE : Expr.Literal.FALSE))),
                 rest);
+    }
+
+    /** A key that has matched is not NULL, unless NULL matches NULL. Any other column of a matching row may be. */
+    private Rel withoutMatches(Rel.Join join, Expr predicate) {
+        List<Expr> rest = new ArrayList<>(predicate.conjuncts());
+        List<Expr> tests = join.keys().stream()
+                .filter(key -> !key.nullsEqual())
+                .<Expr>map(key -> new Expr.IsNull(key.right().ref()))
+                .toList();
+        // Whatever may raise has to meet the matching rows as it does now.
+        if (Raising.canRaise(predicate) || Raising.canRaise(join.condition()) || !rest.removeAll(tests)) {
+            return new Rel.Filter(join, predicate);
+        }
+        site.applied(
+                Rule.SIMPLIFY_JOINS,
+                "A later filter keeps only the unmatched rows of " + Rels.describe(join) + ", so it is an ANTI join");
+        Rel unmatched = new Rel.Join(JoinKind.ANTI, join.left(), join.right(), join.keys(), join.condition(), null);
+        List<Assignment> nulls = Lists.map(
+                join.right().columns(), column -> new Assignment(column, new Expr.Literal(column.type(), null)));
+        return Rels.filter(Rel.Project.extend(unmatched, nulls), rest);
     }
 
     private static boolean isNeverNull(Expr test) {

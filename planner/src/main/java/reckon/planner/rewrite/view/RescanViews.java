@@ -1,5 +1,6 @@
 package reckon.planner.rewrite.view;
 
+import reckon.planner.estimate.Estimator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,11 @@ import reckon.planner.rewrite.filter.Sieves;
 public final class RescanViews {
     /** In a chain of views that are each read twice, the copies double at every view. */
     private static final int MOST_COPIED_OPERATORS = 50;
+
+    private static final double MOST_THIN_SHARE = 0.1;
+
+    /** What the readers' own scans may cost if they skip nothing, in scans for all. */
+    private static final double MOST_THIN_SCANS = 2.5;
 
     private RescanViews() {}
 
@@ -69,7 +75,35 @@ public final class RescanViews {
                         ? prices.rescan(body, read.origins())
                         : 0)
                 .sum();
-        return apart < prices.rescan(body, body.columns()) + prices.hold(body);
+        double once = prices.rescan(body, body.columns());
+        return apart < once + prices.hold(body)
+                || (apart <= MOST_THIN_SCANS * once
+                        && pipeline.steps().stream()
+                                .allMatch(step -> readsFew(step.body(), name, false, prices.estimator())));
+    }
+
+    /**
+     * Whether joins and filters drop most rows of each read of the view. A scan of its own would decode few of those, and skip
+     * whole pieces.
+     *
+     * @param isThinned whether that is known already of the rows that stream through this operator
+     */
+    private static boolean readsFew(Rel rel, String view, boolean isThinned, Estimator estimator) {
+        if (rel instanceof Rel.Read read) {
+            return isThinned || !read.step().equals(view);
+        }
+        boolean drops = rel instanceof Rel.Filter
+                || (rel instanceof Rel.Join join
+                        && (join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.SEMI));
+        return rel.inputs().stream()
+                .filter(input ->
+                        input.operators().anyMatch(below -> below instanceof Rel.Read read && read.step().equals(view)))
+                .allMatch(input -> readsFew(
+                        input,
+                        view,
+                        (isThinned && (drops || rel instanceof Rel.Project))
+                                || (drops && estimator.rows(rel) <= MOST_THIN_SHARE * estimator.rows(input)),
+                        estimator));
     }
 
     private static Rel copy(Rel.Read read, Rel body, Context context) {
