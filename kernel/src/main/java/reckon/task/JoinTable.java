@@ -74,25 +74,26 @@ record JoinTable(
 
     /** With bits too, if they are wanted and there is ample room for them. */
     static Optional<JoinTable> of(Rel.Join join, Batch rows, List<Column> layout, long roomBytes) {
-        return of(rows, layout, join.rightKeys(), roomBytes, join.kind() == Rel.JoinKind.FULL).map(table -> {
-            SortedMap<Integer, KeyBits> bits = new TreeMap<>();
-            int[] positions = Batches.positions(join.rightKeys(), layout);
-            long spareBytes = (roomBytes - table.keys.sizeInBytes()) / 4;
-            for (int key = 0; key < positions.length && JoinFilter.wantsBits(join); key++) {
-                if (layout.get(positions[key]).type().isCounted()
-                        && (bits.size() + 1) * KeyBits.bytesFor(rows.rows()) <= spareBytes) {
-                    bits.put(key, new KeyBits(rows.rows()).add(rows.vector(positions[key]), rows.rows()));
-                }
-            }
-            return new JoinTable(
-                    withWords(table.rows, table.layout, join),
-                    table.layout,
-                    table.keys,
-                    table.spans,
-                    bits,
-                    table.widestRowBytes,
-                    table.rowsPerKey);
-        });
+        return of(rows, layout, join.rightKeys(), roomBytes, join.kind() == Rel.JoinKind.FULL)
+                .map(table -> {
+                    SortedMap<Integer, KeyBits> bits = new TreeMap<>();
+                    int[] positions = Batches.positions(join.rightKeys(), layout);
+                    long spareBytes = (roomBytes - table.keys.sizeInBytes()) / 4;
+                    for (int key = 0; key < positions.length && JoinFilter.wantsBits(join); key++) {
+                        if (layout.get(positions[key]).type().isCounted()
+                                && (bits.size() + 1) * KeyBits.bytesFor(rows.rows()) <= spareBytes) {
+                            bits.put(key, new KeyBits(rows.rows()).add(rows.vector(positions[key]), rows.rows()));
+                        }
+                    }
+                    return new JoinTable(
+                            withWords(table.rows, table.layout, join),
+                            table.layout,
+                            table.keys,
+                            table.spans,
+                            bits,
+                            table.widestRowBytes,
+                            table.rowsPerKey);
+                });
     }
 
     /** Texts with a dictionary are never copied, and are routed and grouped by their codes. */

@@ -62,7 +62,10 @@ final class Joins {
 
     /** Whether it may lose left rows that a later join would drop, since it could raise on none. */
     static boolean passesFilters(Rel.Join join) {
-        return supports(join) && join.kind() != Rel.JoinKind.SINGLE && join.kind() != Rel.JoinKind.FULL && !Raising.canRaise(join.condition());
+        return supports(join)
+                && join.kind() != Rel.JoinKind.SINGLE
+                && join.kind() != Rel.JoinKind.FULL
+                && !Raising.canRaise(join.condition());
     }
 
     /** @param above as for {@link Operators#openThinned}, if it {@link #passesFilters} */
@@ -83,10 +86,12 @@ final class Joins {
         Build build = build(join, rightLayout);
         Sharing sharing = task.sharing();
         // A table that is shared or streamed may have lost its rows, which a full join needs.
-        Optional<JoinTable> table = join.kind() == Rel.JoinKind.FULL ? build.get() : sharing.findOrBuild(
-                sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout),
-                () -> build.get().or(build::streamed),
-                JoinTable::sizeInBytes);
+        Optional<JoinTable> table = join.kind() == Rel.JoinKind.FULL
+                ? build.get()
+                : sharing.findOrBuild(
+                        sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout),
+                        () -> build.get().or(build::streamed),
+                        JoinTable::sizeInBytes);
         if (table.isEmpty()) {
             BatchStream left = operators.open(join.left(), leftLayout);
             boolean hasRoom = build.share.availableBytes()

@@ -5,6 +5,9 @@ public final class Footprint {
     /** Of the memory that the planner is told a slot has, at least this much is for one task's operators. */
     public static final double OPERATORS_SHARE = 0.2;
 
+    /** About so much is for blocks. */
+    public static final double BLOCKS_SHARE = 0.15;
+
     /** A sort's order, and two numbers to sort by. */
     public static final int SORTING_BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 

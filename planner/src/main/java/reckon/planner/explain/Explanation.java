@@ -41,6 +41,7 @@ public record Explanation(
         int tasks,
         double seconds,
         @JsonProperty("shuffled_bytes") long shuffledBytes,
+        @JsonProperty("peak_scratch_bytes") long peakScratchBytes,
         @JsonProperty("fetched_bytes") @Nullable Long fetchedBytes,
         List<StageLine> stages,
         List<EdgeLine> edges,
@@ -126,6 +127,7 @@ public record Explanation(
                 plan.stages().stream().mapToInt(Stage::tasks).sum(),
                 planned.seconds(),
                 planned.shuffledBytes(),
+                planned.scratchBytes(),
                 FetchedBytes.of(plan),
                 plan.stages().stream().map(Explanation::line).toList(),
                 plan.edges().stream()

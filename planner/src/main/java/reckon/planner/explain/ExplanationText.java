@@ -47,6 +47,9 @@ final class ExplanationText {
         rows.add(row("tasks", plan -> Integer.toString(plan.tasks())));
         rows.add(row("fetched", plan -> plan.fetchedBytes() == null ? "" : bytes(plan.fetchedBytes())));
         rows.add(row("shuffled", plan -> bytes(plan.shuffledBytes())));
+        if (plans.stream().anyMatch(plan -> plan.peakScratchBytes() > 0)) {
+            rows.add(row("scratch at the peak", plan -> bytes(plan.peakScratchBytes())));
+        }
         rows.add(row("time", plan -> seconds(plan.seconds())));
         tables.section("Plan (rows, bytes and times are estimates)", rows);
     }

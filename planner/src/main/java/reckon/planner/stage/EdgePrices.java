@@ -13,6 +13,7 @@ import reckon.plan.Lists;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.cost.Conditions;
+import reckon.plan.cost.Footprint;
 import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 import reckon.planner.estimate.Costs;
@@ -26,8 +27,6 @@ public final class EdgePrices {
     /** In seconds added to the run. The mode is the cheapest, unless the reason says otherwise. */
     public record Price(
             double streamSeconds, double keepSeconds, double durableSeconds, Edge.Mode mode, String reason) {}
-
-    private static final double KEPT_SHARE_OF_MEMORY = 0.15;
 
     /** A lost machine undoes its own share of the run in any case. Streamed edges may add half as much, or this share. */
     private static final double LEAST_SHARE_AT_RISK = 0.005;
@@ -205,7 +204,7 @@ public final class EdgePrices {
     }
 
     private boolean fits(Edge edge) {
-        return slotBytes(edge) <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
+        return slotBytes(edge) <= (double) cluster.memoryBytesPerSlot() * Footprint.BLOCKS_SHARE;
     }
 
     /** Takes on the risk of running these stages again in full, if the bound leaves room for it. */

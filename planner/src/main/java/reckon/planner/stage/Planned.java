@@ -12,6 +12,7 @@ import reckon.planner.rewrite.Rewritten;
  * @param waits the longest chain of stages that wait for all of their producers
  * @param seconds from admission to publication, without faults
  * @param shuffledBytes what is sent between workers
+ * @param scratchBytes the most that is on all workers' disks at once
  * @param prices indexed by edge
  * @param conditions what the prices rest on
  */
@@ -20,6 +21,7 @@ public record Planned(
         int waits,
         double seconds,
         long shuffledBytes,
+        long scratchBytes,
         List<EdgePrices.Price> prices,
         Conditions conditions,
         List<Operator> operators,

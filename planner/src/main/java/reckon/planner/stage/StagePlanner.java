@@ -85,6 +85,7 @@ public final class StagePlanner {
                 timeline.waits(),
                 timeline.seconds(),
                 timeline.shuffledBytes(),
+                ScratchPeak.bytes(plan, options.cluster()),
                 prices,
                 options.conditions(),
                 described(),

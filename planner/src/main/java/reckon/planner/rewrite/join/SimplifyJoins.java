@@ -1,6 +1,5 @@
 package reckon.planner.rewrite.join;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Set;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Raising;
 import reckon.plan.Rel;

@@ -1,6 +1,5 @@
 package reckon.planner.rewrite.view;
 
-import reckon.planner.estimate.Estimator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SourceSpec;
 import reckon.planner.Rule;
+import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Context;
 import reckon.planner.rewrite.Prices;
 import reckon.planner.rewrite.Rels;
@@ -96,8 +96,9 @@ public final class RescanViews {
                 || (rel instanceof Rel.Join join
                         && (join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.SEMI));
         return rel.inputs().stream()
-                .filter(input ->
-                        input.operators().anyMatch(below -> below instanceof Rel.Read read && read.step().equals(view)))
+                .filter(input -> input.operators()
+                        .anyMatch(below ->
+                                below instanceof Rel.Read read && read.step().equals(view)))
                 .allMatch(input -> readsFew(
                         input,
                         view,
