@@ -18,6 +18,7 @@
     <module>work</module>
     <module>formats</module>
     <module>csv</module>
+    <module>json</module>
     <module>input</module>
     <module>iceberg</module>
     <module>kernel</module>

@@ -27,6 +27,13 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>dev.reckon</groupId>
+      <artifactId>reckon-json</artifactId>
+      <version>${project.version}</version>
+      <!-- It is found as a service. -->
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
       <version>1.6.23</version>

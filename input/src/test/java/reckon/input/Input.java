@@ -49,7 +49,8 @@ public final class Input implements AutoCloseable {
         for (int i = 0; i < options.length; i += 2) {
             named.put(options[i], options[i + 1]);
         }
-        Format format = glob.contains(".csv") ? Format.CSV : Format.PARQUET;
+        Format format =
+                glob.contains(".csv") ? Format.CSV : Format.ofTableNamed(glob).orElse(Format.PARQUET);
         return SourceSpec.inInput(format, List.of(glob), named);
     }
 

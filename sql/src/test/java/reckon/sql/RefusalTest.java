@@ -53,7 +53,7 @@ class RefusalTest {
             FROM read_parquet((SELECT 'x' FROM v))                            | 2 | it reads a table
             FROM read_parquet(CAST(current_date AS VARCHAR))                  | 2 | pass the value with --set
             CREATE MACRO m(p) AS TABLE FROM read_parquet(p)                   | 2 | must be a constant
-            FROM read_json('x.json')                                          | 2 | read_json is not supported
+            FROM read_text('x.text')                                          | 2 | read_text is not supported
             FROM 'x.json'                                                     | 2 | read_parquet and read_csv
             FROM glob('*')                                                    | 2 | read_parquet and read_csv
             FROM duckdb_settings()                                            | 2 | duckdb_settings is not supported

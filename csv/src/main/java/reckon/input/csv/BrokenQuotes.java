@@ -2,6 +2,7 @@ package reckon.input.csv;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.BadRecord;
 
 /**
  * A record with a broken quote ends with its line. If that leaves a quote open and a later line closes it, the record had

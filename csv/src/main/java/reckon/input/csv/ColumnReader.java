@@ -2,27 +2,21 @@ package reckon.input.csv;
 
 import static reckon.input.text.UsualValues.UNUSUAL;
 
-import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import reckon.columns.BatchStream;
-import reckon.columns.Batches;
 import reckon.columns.Memory;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.lines.BadRecord;
 import reckon.input.lines.TextFile;
 import reckon.input.text.Content;
-import reckon.input.text.Exact;
 import reckon.input.text.TextType;
+import reckon.input.text.UnusualValues;
 import reckon.parquet.Utf8;
-import reckon.plan.Json;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 
@@ -41,7 +35,7 @@ final class ColumnReader {
     private final int position;
     private final Type type;
     private final TextType textType;
-    private final Queries queries;
+    private final UnusualValues unusual;
     private @Nullable FewWords fewWords;
     private boolean hasManyWords;
     /** A guess, from the last window. */
@@ -52,8 +46,8 @@ final class ColumnReader {
         this.column = column;
         this.position = position;
         this.type = type;
-        this.queries = queries;
         textType = TextType.of(type, column.spelling(), column.declared());
+        unusual = new UnusualValues(type, textType, queries);
     }
 
     Vector read(int[] rows, int count, Misfits misfits) {
@@ -84,7 +78,9 @@ final class ColumnReader {
             return Vectors.nulls(type, count);
         }
         Vector.Longs usual = new Vector.Longs(values, nulls);
-        return allUsual ? usual : withUnusual(rows, usual, misfits);
+        return allUsual
+                ? usual
+                : unusual.fill(usual, i -> textOf(rows[i]), i -> report(rows[i], misfits, misfit(textOf(rows[i]))));
     }
 
     /** The column would not be text if the sample had had one of them. */
@@ -136,59 +132,6 @@ final class ColumnReader {
             }
         }
         return new Vector.Bytes(data, offsets, nulls);
-    }
-
-    /** Each distinct unusual text is read once. */
-    private Vector withUnusual(int[] rows, Vector.Longs usual, Misfits misfits) {
-        long[] values = usual.values();
-        Map<String, Integer> numbers = new HashMap<>();
-        List<Exact> distinct = new ArrayList<>();
-        int[] positions = new int[values.length];
-        for (int i = 0; i < values.length; i++) {
-            positions[i] = values[i] != UNUSUAL
-                    ? -1
-                    : numbers.computeIfAbsent(textOf(rows[i]), text -> {
-                        Optional<Exact> value = text.contains("\ufffd") ? Optional.empty() : textType.read(text);
-                        value.ifPresent(distinct::add);
-                        return value.isPresent() ? distinct.size() - 1 : -1;
-                    });
-        }
-        Vector converted = distinct.isEmpty()
-                ? Vectors.nulls(type, values.length)
-                : Vectors.gatherOrNull(vectorOf(distinct), positions, values.length);
-        for (int i = 0; i < values.length; i++) {
-            if (values[i] == UNUSUAL) {
-                if (converted.isNull(i)) {
-                    report(rows[i], misfits, misfit(textOf(rows[i])));
-                }
-                values[i] = converted instanceof Vector.Longs longs ? longs.values()[i] : 0;
-            }
-        }
-        return converted instanceof Vector.Longs ? usual : converted;
-    }
-
-    private Vector vectorOf(List<Exact> values) {
-        List<BigInteger> stored =
-                values.stream().map(Exact::stored).filter(Objects::nonNull).toList();
-        if (stored.size() == values.size()) {
-            long[] low = stored.stream().mapToLong(BigInteger::longValue).toArray();
-            return Vectors.isWide(type)
-                    ? new Vector.Wides(
-                            low,
-                            stored.stream()
-                                    .mapToLong(
-                                            value -> value.shiftRight(Long.SIZE).longValue())
-                                    .toArray(),
-                            null)
-                    : new Vector.Longs(low, null);
-        }
-        String texts =
-                Json.TEXT.writeValueAsString(values.stream().map(Exact::text).toList());
-        String sql = "SELECT " + textType.cast("v") + " FROM (SELECT unnest(from_json(" + Sql.literal(texts)
-                + ", '[\"VARCHAR\"]')) AS v)";
-        try (BatchStream result = queries.query(sql, List.of(type))) {
-            return Batches.collect(result, List.of(type)).vector(0);
-        }
     }
 
     /** The failure for a row that does not fit, if it may be sound all the same. */

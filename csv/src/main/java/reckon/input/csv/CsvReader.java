@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import reckon.columns.Queries;
 import reckon.input.format.FileRows;
 import reckon.input.format.StoredColumn;
+import reckon.input.lines.RejectRows;
 import reckon.input.lines.TextFile;
 import reckon.input.store.OpenFile;
 import reckon.input.text.Exact;
@@ -40,7 +41,11 @@ public final class CsvReader {
         foreseeStarts(split.firstPiece(), split.endPiece());
         ByteRange range = new ByteRange(startOf(split.firstPiece()), startOf(split.endPiece()));
         return listsRejects()
-                ? new RejectRows(pinned.path(), file, range, dialect, wanted, queries)
+                ? new RejectRows(
+                        pinned.path(),
+                        file.lines(dialect.syntax().lineEnd()),
+                        wanted,
+                        rejected -> new CsvRows(file, range, dialect, List.of(), queries, rejected))
                 : new CsvRows(file, range, dialect, wanted, queries, _ -> {});
     }
 

@@ -13,16 +13,18 @@ import java.util.stream.IntStream;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.input.csv.CsvDialect.Rejects;
-import reckon.input.format.FileRows;
 import reckon.input.format.Kept;
 import reckon.input.format.StoredColumn;
+import reckon.input.lines.BadRecord;
+import reckon.input.lines.RejectRows;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 
 /** The good rows of a range of a CSV file. A bad one fails the scan with its line, or is left out as a reject. */
-final class CsvRows implements FileRows {
+final class CsvRows implements RejectRows.Finder {
     /** A line of a long note may have as many delimiters as a record. */
     private static final int MOST_RECORDS_IN_A_REJECT = 2;
 
@@ -162,8 +164,8 @@ final class CsvRows implements FileRows {
         return dropped;
     }
 
-    /** Returns whether there was more text. All of a window's rows may be rejects. */
-    boolean nextWindow() {
+    @Override
+    public boolean nextWindow() {
         converted.clear();
         boolean more = records.advance(Records.WINDOW_FIELDS);
         if (storesRejects()) {

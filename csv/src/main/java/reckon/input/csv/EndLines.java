@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.format.Kept;
+import reckon.input.lines.BadRecord;
 import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 import reckon.plan.Lists;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.ByteMasks.Range;
+import reckon.input.lines.TextBuffer;
 import reckon.input.text.UsualValues;
 
 /**

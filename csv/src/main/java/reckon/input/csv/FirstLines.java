@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.plan.ReckonException;
 import reckon.sql.Sql;

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.input.text.TextType;
 import reckon.input.text.UsualValues;

@@ -9,6 +9,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reckon.input.lines.BadRecord;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.plan.Lists;
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import reckon.input.format.Kept;
+import reckon.input.lines.BadRecord;
 import reckon.plan.Lists;
 
 /** Finds the header of another table in the same file: a line below a blank one that is written as the first header is. */

@@ -3,6 +3,7 @@ package reckon.input.csv;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import reckon.input.lines.BadRecord;
 import reckon.input.lines.TextFile;
 
 /**

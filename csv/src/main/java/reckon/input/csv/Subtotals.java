@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.format.Kept;
+import reckon.input.lines.BadRecord;
 import reckon.input.lines.TextFile;
 
 /** Finds the lines of totals that a report puts between its records. {@link EndLines} has those at its ends. */

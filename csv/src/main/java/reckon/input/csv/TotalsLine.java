@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
 

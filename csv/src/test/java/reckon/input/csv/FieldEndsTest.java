@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reckon.input.csv.CsvDialect.Rules;
+import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.input.text.Spelling;
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SequencedSet;
 import java.util.stream.Collectors;
+import reckon.plan.Format;
 import reckon.plan.SourceSpec;
 import reckon.sql.Refusal;
 import reckon.sql.script.HidingMacros;
@@ -34,7 +35,8 @@ public final class RejectTable {
         SequencedSet<String> listings = new LinkedHashSet<>();
         int last = 0;
         for (int index = 0; index < file.size(); index++) {
-            if (file.callAt(index).matches("read_csv(_auto)?") && storesRejects(file.items(index + 1))) {
+            if (Format.readBy(file.callAt(index)).filter(Format::isText).isPresent()
+                    && storesRejects(file.items(index + 1))) {
                 last = file.closing(index + 1);
                 listings.add("SELECT DISTINCT * FROM " + onOneLine(file.slice(index, last)) + ", "
                         + SourceSpec.Rejects.OPTION + " = true)");

@@ -156,7 +156,7 @@ public final class Glob {
     /** Whether it can match files in folders below its prefix. A name with the ending of a file is taken for one. */
     public boolean reachesFolders() {
         return isPlain
-                ? !namesData(prefix)
+                ? !namesData(prefix) && !format().hasEnding(prefix)
                 : anyDepth || folders.size() > (prefix.isEmpty() ? 0 : prefix.split("/").length);
     }
 
@@ -177,7 +177,7 @@ public final class Glob {
 
     boolean hasEndingOf(String path) {
         int dot = path.lastIndexOf('.');
-        return dot > path.lastIndexOf('/') && text.endsWith(path.substring(dot));
+        return format().hasEnding(path) || (dot > path.lastIndexOf('/') && text.endsWith(path.substring(dot)));
     }
 
     /** @param folder with its slash, or empty for the root */
@@ -202,9 +202,10 @@ public final class Glob {
                 && Stream.of(path, unpacked(path)).anyMatch(anyCase.asMatchPredicate());
     }
 
-    /** Whether it is of any format by its ending. */
+    /** Whether it is of any format by its ending. A plain .json is as often a manifest or a marker. */
     public static boolean namesData(String path) {
-        return Format.all().stream().anyMatch(format -> format.hasEnding(path));
+        return !path.toLowerCase(Locale.ROOT).endsWith(".json")
+                && Format.all().stream().anyMatch(format -> format.hasEnding(path));
     }
 
     /** Whether a file that this path takes in as a folder has the name of another format. */

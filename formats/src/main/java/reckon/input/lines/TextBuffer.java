@@ -1,11 +1,10 @@
-package reckon.input.csv;
+package reckon.input.lines;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import reckon.input.lines.TextFile;
 
 /** A stretch of a file's text. If it is the last, it ends in a line feed. */
-final class TextBuffer {
+public final class TextBuffer {
     private static final int BYTES = 512 << 10;
 
     /** Many bytes are looked at together, so the array is longer than the text by this much. */
@@ -17,22 +16,22 @@ final class TextBuffer {
     private final TextFile.@Nullable Text source;
     private boolean last;
 
-    byte[] bytes;
+    public byte[] bytes;
     /** Where the buffer starts in the text. */
-    long offset;
+    public long offset;
 
-    int position;
-    int filled;
+    public int position;
+    public int filled;
 
     /** @param sizeHint keeps the buffer of a small file small */
-    TextBuffer(TextFile.Text source, long offset, long sizeHint) {
+    public TextBuffer(TextFile.Text source, long offset, long sizeHint) {
         this.source = source;
         this.offset = offset;
         bytes = new byte[(int) Math.min(BYTES, sizeHint + 2) + PADDING];
     }
 
     /** Only the start of a text, from a position on. A record that goes on beyond it is left out. */
-    TextBuffer(TextFile.Head head, int position) {
+    public TextBuffer(TextFile.Head head, int position) {
         source = null;
         filled = head.text().length;
         bytes = Arrays.copyOf(head.text(), filled + 1 + PADDING);
@@ -42,12 +41,12 @@ final class TextBuffer {
         this.position = Math.min(position, filled);
     }
 
-    boolean isLast() {
+    public boolean isLast() {
         return last;
     }
 
     /** Keeps what follows the position, and reads more. Returns false if there is no more. */
-    boolean refill() {
+    public boolean refill() {
         if (source == null || last) {
             return false;
         }

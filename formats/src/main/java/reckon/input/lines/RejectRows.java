@@ -1,40 +1,43 @@
-package reckon.input.csv;
+package reckon.input.lines;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.input.format.FileRows;
 import reckon.input.format.StoredColumn;
-import reckon.input.lines.TextFile;
-import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
 
-/** The records that {@link CsvRows} leaves out of a whole file. They depend on nothing but the file and the dialect. */
-final class RejectRows implements FileRows {
+/** The records that a scan leaves out of a file, as rows. They depend on nothing but the file and its dialect. */
+public final class RejectRows implements FileRows {
+    /** A scan that is read only for what it rejects. */
+    public interface Finder extends FileRows {
+        /** Returns whether there was more text. All of a window's rows may be rejects. */
+        boolean nextWindow();
+    }
+
     private final String path;
     private final List<StoredColumn> wanted;
     private final List<BadRecord> window = new ArrayList<>();
-    private final CsvRows good;
+    private final Finder good;
     private final TextFile.Lines lines;
 
-    RejectRows(
+    /** @param finder opens a scan that tells of each reject once */
+    public RejectRows(
             String path,
-            TextFile file,
-            ByteRange range,
-            CsvDialect dialect,
+            TextFile.Lines lines,
             List<StoredColumn> wanted,
-            Queries queries) {
+            Function<Consumer<BadRecord>, Finder> finder) {
         this.path = path;
         this.wanted = wanted;
-        good = new CsvRows(file, range, dialect, List.of(), queries, window::add);
-        lines = file.lines(dialect.syntax().lineEnd());
+        this.lines = lines;
+        good = finder.apply(window::add);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package reckon.input.csv;
+package reckon.input.lines;
 
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param column null if no single one is at fault
  * @param text all of it, as it stands in the file
  */
-record BadRecord(long offset, @Nullable String column, String text, String cause) {
+public record BadRecord(long offset, @Nullable String column, String text, String cause) {
 
-    BadRecord and(String sentence) {
+    public BadRecord and(String sentence) {
         return new BadRecord(offset, column, text, cause + ". " + sentence);
     }
 }

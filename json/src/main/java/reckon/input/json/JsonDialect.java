@@ -1,0 +1,63 @@
+package reckon.input.json;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.util.List;
+import java.util.Set;
+import reckon.input.format.Dialect;
+import reckon.input.format.Layout;
+import reckon.input.format.ReadOptions;
+import reckon.input.text.DayOrder;
+import reckon.input.text.PointDoubt;
+import reckon.input.text.Spelling;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+
+/** What the options say. No file has a say, so all of a source's files are read alike. */
+public record JsonDialect(List<Layout.Field> columns, String dateFormat, String timestampFormat, Rejects rejects)
+        implements Dialect {
+    static final String AS_LINES =
+            "read_json reads JSON lines, with one object on each line. For an array, jq -c '.[]' writes those";
+
+    /** What a scan does with a bad record. */
+    public enum Rejects {
+        FAIL,
+        SKIP,
+        /** The bad records are the scan's rows. */
+        LIST
+    }
+
+    static JsonDialect of(Layout layout) {
+        return (JsonDialect) layout.dialect();
+    }
+
+    static JsonDialect of(ReadOptions options) {
+        if (!options.has("columns")) {
+            throw new ReckonException(
+                    USAGE,
+                    "read_json guesses no types. Declare the keys to read, as in read_json('"
+                            + options.spec().globs().getFirst()
+                            + "', columns = {id: 'BIGINT', amount: 'DECIMAL(18,2)'}).");
+        }
+        if (!Set.of("auto", "newline_delimited", "nd").contains(options.text("format", "auto"))) {
+            throw new ReckonException(USAGE, "This format is not supported. " + AS_LINES + ".");
+        }
+        return new JsonDialect(
+                Lists.map(options.fields("columns"), field -> new Layout.Field(field.name(), field.type())),
+                options.text("dateformat", ""),
+                options.text("timestampformat", ""),
+                options.flag("store_rejects", false) ? Rejects.SKIP : Rejects.FAIL);
+    }
+
+    List<String> names() {
+        return Lists.map(columns, Layout.Field::name);
+    }
+
+    Spelling spelling() {
+        return new Spelling('.', "", dateFormat, timestampFormat, DayOrder.UNKNOWN, PointDoubt.NONE);
+    }
+
+    JsonDialect listingRejects() {
+        return new JsonDialect(columns, dateFormat, timestampFormat, Rejects.LIST);
+    }
+}
