@@ -55,7 +55,7 @@ Fourteen shelves live through the same story. The names of thirteen lack one par
 
 **The design's guess that every part can be shown was wrong.** In a folder the stamp has the inode, so it also tells the place, path, size and time. Nine parts matter only where ETags of different objects are equal.
 Twelve more keep apart what gives the same rows, or change only together with another part in these stories. The test lists both sets, and fails for a new part that is in none.
-The mutant that stores a sieved scan was not built.
+In place of a mutant that stores a sieved scan, `WhatIsStoredTest` asserts that such a scan stores nothing.
 
 `RandomPipelinesTest` runs its pipelines with one shelf for all, while files are rewritten, added and withdrawn. Of 200 seeds, 194 of the 249 plans read stored rows, and none differed.
 

@@ -1,5 +1,10 @@
 package reckon.work;
 
+import reckon.s3.S3Store;
+import reckon.s3.FaultyProxy.Fault;
+import reckon.s3.FaultyProxy;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -41,6 +46,26 @@ class ShelfTest {
         LocalS3 s3 = LocalS3.shared();
         keepsWhatWasFinished(
                 new BundleShelf(new S3Objects(s3.store(), s3.newBucket().resolve("work")), SCOPE));
+    }
+
+    @Test
+    void aBucketThatRefusesHasNothingAndFailsNoRun() throws IOException {
+        LocalS3 s3 = LocalS3.shared();
+        AtomicBoolean refuses = new AtomicBoolean();
+        try (FaultyProxy door = new FaultyProxy("127.0.0.1", s3.endpoint(), (_, _) -> refuses.get() ? Fault.DENY : Fault.NONE)) {
+            S3Store through = new S3Store(s3.settings(Duration.ofSeconds(30), door.endpoint()));
+            Shelf closed = new BundleShelf(new S3Objects(through, s3.newBucket().resolve("work")), SCOPE);
+            List<Entry> entries = store(closed, 0, 2, 10);
+            refuses.set(true);
+
+            assertThat(closed.index(GROUP)).isEmpty();
+            assertThat(closed.marked(GROUP, Mark.NONE)).isEmpty();
+            assertThat(read(closed, entries)).containsOnly(Optional.empty());
+            try (Bundle bundle = closed.create(GROUP, folder)) {
+                bundle.add(name(2), bytes(2, 10));
+                assertThat(bundle.finishOrDrop()).isEmpty();
+            }
+        }
     }
 
     private void keepsWhatWasFinished(Shelf real) {
