@@ -54,6 +54,7 @@ import reckon.site.SiteMessage;
 import reckon.task.Folders;
 import reckon.warehouse.Warehouse;
 import reckon.web.WebPage;
+import reckon.work.Keeping;
 
 /** One coordinator: a member of the ledger, the API, and a {@link Leadership} for each term that it leads. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -81,6 +82,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     public CoordinatorNode(CoordinatorConfig config, String warehouse) throws IOException {
+        Keeping keeping = Keeping.from(System.getenv());
         Identity identity = config.credentials().identity(Role.COORDINATOR);
         if (ReplicatedLedger.isNew(config.ledger())) {
             Founding.requirePlace(warehouse, config.folder());
@@ -110,6 +112,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 new Seal(identity),
                 opened,
                 warehouse,
+                keeping,
                 Files.createDirectories(scratch),
                 planning,
                 new SecondOpinion(peers, opened));

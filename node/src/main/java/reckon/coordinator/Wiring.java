@@ -30,6 +30,7 @@ import reckon.coordinator.running.SchedulerHost;
 import reckon.net.Seal;
 import reckon.schedule.WorkerView;
 import reckon.warehouse.Warehouse;
+import reckon.work.Keeping;
 
 /** Builds each term's parts from those that outlast a term. It hands each what it uses, and is itself handed to none. */
 record Wiring(
@@ -37,6 +38,7 @@ record Wiring(
         Seal seal,
         Warehouse warehouse,
         String warehouseAddress,
+        Keeping keeping,
         Path scratch,
         ClusterPlanning planning,
         SecondOpinion secondOpinion) {
@@ -67,7 +69,7 @@ record Wiring(
                         request -> new InputVersions(warehouse.records(), planning.inputOf(request, host))));
         publisher.start();
         scheduler.start();
-        Threads.keepUp("shelf", new ShelfKeeper(warehouseAddress, publisher::isClosed));
+        Threads.keepUp("shelf", new ShelfKeeper(warehouseAddress, keeping, publisher::isClosed));
         Threads.keepUp("machines", () -> new KnownMachines(majority, scheduler).keepNoted(publisher));
 
         RequestPlanner requests = new RequestPlanner(majority, warehouse, planning, publisher, scheduler);

@@ -1,25 +1,25 @@
 package reckon.work;
 
-import reckon.s3.S3Store;
-import reckon.s3.FaultyProxy.Fault;
-import reckon.s3.FaultyProxy;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.plan.Lists;
+import reckon.s3.FaultyProxy;
+import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
+import reckon.s3.S3Store;
 
 class ShelfTest {
     private static final Scope SCOPE = new Scope("", "build", "UTC");
@@ -52,7 +52,8 @@ class ShelfTest {
     void aBucketThatRefusesHasNothingAndFailsNoRun() throws IOException {
         LocalS3 s3 = LocalS3.shared();
         AtomicBoolean refuses = new AtomicBoolean();
-        try (FaultyProxy door = new FaultyProxy("127.0.0.1", s3.endpoint(), (_, _) -> refuses.get() ? Fault.DENY : Fault.NONE)) {
+        try (FaultyProxy door =
+                new FaultyProxy("127.0.0.1", s3.endpoint(), (_, _) -> refuses.get() ? Fault.DENY : Fault.NONE)) {
             S3Store through = new S3Store(s3.settings(Duration.ofSeconds(30), door.endpoint()));
             Shelf closed = new BundleShelf(new S3Objects(through, s3.newBucket().resolve("work")), SCOPE);
             List<Entry> entries = store(closed, 0, 2, 10);

@@ -55,7 +55,9 @@ class WhatIsStoredTest {
                 FROM range(400000) t(i)""");
 
         StagePlan sieved = run(RANKED + "WHERE shop IN (SELECT shop FROM 'chosen/*.parquet');");
-        assertThat(sieved.stages().stream().flatMap(stage -> stage.steps().stream()).flatMap(step -> step.body().operators()))
+        assertThat(sieved.stages().stream()
+                        .flatMap(stage -> stage.steps().stream())
+                        .flatMap(step -> step.body().operators()))
                 .anyMatch(Rel.Sieve.class::isInstance);
         assertThat(store.objects()).isEmpty();
 
@@ -94,11 +96,14 @@ class WhatIsStoredTest {
 
     private StagePlan run(String sql) {
         Depots.awaitTick();
-        StagePlan plan = engine.bound(sql, (pipeline, statistics) -> Planner.plan(
-                        pipeline.withSources(Lists.map(pipeline.sources(), source -> source.withHints(ShelfHints.NONE))),
-                        statistics,
-                        OPTIONS)
-                .plan());
+        StagePlan plan = engine.bound(
+                sql,
+                (pipeline, statistics) -> Planner.plan(
+                                pipeline.withSources(
+                                        Lists.map(pipeline.sources(), source -> source.withHints(ShelfHints.NONE))),
+                                statistics,
+                                OPTIONS)
+                        .plan());
         try (LocalExecution execution = new LocalExecution(
                 folder.resolve("worker"), 1, MemorySplit.of(1L << 30, 1), _ -> store.shelf(Scope.of("", "UTC")))) {
             var _ = execution.run(plan, engine.input(), folder.resolve("out-" + System.nanoTime()));

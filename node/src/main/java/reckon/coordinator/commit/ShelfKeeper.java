@@ -10,14 +10,14 @@ import reckon.work.Keeping;
 import reckon.work.Shelf;
 
 /** Deletes, for one term, the stored work that is too old or beyond the bound on its bytes. */
-public record ShelfKeeper(String warehouse, BooleanSupplier hasEnded) implements Runnable {
+public record ShelfKeeper(String warehouse, Keeping keeping, BooleanSupplier hasEnded) implements Runnable {
     private static final Duration PAUSE = Duration.ofMinutes(1);
 
+    /** It begins at once, since a local cluster may never last a minute. */
     @Override
     public void run() {
-        for (LockSupport.parkNanos(PAUSE.toNanos()); !hasEnded.getAsBoolean(); LockSupport.parkNanos(PAUSE.toNanos())) {
+        for (; !hasEnded.getAsBoolean(); LockSupport.parkNanos(PAUSE.toNanos())) {
             try {
-                Keeping keeping = Keeping.from(System.getenv());
                 Shelf.whole(warehouse).expire(Instant.now().minus(keeping.age()), keeping.mostBytes());
             } catch (ReckonException e) {
                 LoggerFactory.getLogger(ShelfKeeper.class)
