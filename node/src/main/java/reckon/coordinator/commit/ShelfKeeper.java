@@ -16,13 +16,18 @@ public record ShelfKeeper(String warehouse, Keeping keeping, BooleanSupplier has
     /** It begins at once, since a local cluster may never last a minute. */
     @Override
     public void run() {
-        for (; !hasEnded.getAsBoolean(); LockSupport.parkNanos(PAUSE.toNanos())) {
-            try {
-                Shelf.whole(warehouse).expire(Instant.now().minus(keeping.age()), keeping.mostBytes());
-            } catch (ReckonException e) {
-                LoggerFactory.getLogger(ShelfKeeper.class)
-                        .warn("Could not look through the stored work: {}", e.getMessage());
-            }
+        while (!hasEnded.getAsBoolean()) {
+            expire();
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+    }
+
+    void expire() {
+        try {
+            Shelf.whole(warehouse).expire(Instant.now().minus(keeping.age()), keeping.mostBytes());
+        } catch (ReckonException e) {
+            LoggerFactory.getLogger(ShelfKeeper.class)
+                    .warn("Could not look through the stored work: {}", e.getMessage());
         }
     }
 }

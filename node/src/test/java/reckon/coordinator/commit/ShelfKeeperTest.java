@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.work.Bundle;
@@ -17,7 +15,7 @@ import reckon.work.Shelf;
 
 class ShelfKeeperTest {
     @Test
-    void aNewLeaderHoldsEveryProjectsWorkToTheBound(@TempDir Path folder) {
+    void theLeaderHoldsEveryProjectsWorkToTheBound(@TempDir Path folder) {
         String warehouse = folder.resolve("warehouse").toString();
         Shelf shelf = Shelf.of(warehouse, Scope.of("north", "UTC"));
         Name name = shelf.name(shelf.scope());
@@ -39,12 +37,6 @@ class ShelfKeeperTest {
     }
 
     private static void keepOnce(String warehouse, Map<String, String> environment) {
-        AtomicBoolean hasBegun = new AtomicBoolean();
-        new ShelfKeeper(warehouse, Keeping.from(environment), () -> {
-                    // Its pause then ends at once.
-                    LockSupport.unpark(Thread.currentThread());
-                    return hasBegun.getAndSet(true);
-                })
-                .run();
+        new ShelfKeeper(warehouse, Keeping.from(environment), () -> false).expire();
     }
 }
