@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -19,16 +20,12 @@ import tools.jackson.databind.JsonNode;
 class ReuseTest {
     private static final int FILES = 4;
     private static final int ROWS = 50_000;
-    private static final String TOTAL = """
-            CREATE TABLE total AS SELECT count(*) AS events, sum(cents)::BIGINT AS cents, max(length(note)) AS note
-            FROM read_parquet('events/*.parquet') WHERE kind = 7;
-            """;
 
     @Test
     void aSecondRunReadsOnlyTheFilesThatHaveChanged(Office office) throws IOException {
         deliver(office);
-        JsonNode first = office.publish("first", TOTAL);
-        JsonNode second = office.publish("second", TOTAL);
+        JsonNode first = office.publish("first", total(1));
+        JsonNode second = office.publish("second", total(2));
 
         assertThat(first.path("reused_files").asInt()).isZero();
         assertThat(second.path("reused_files").asInt()).isEqualTo(FILES);
@@ -41,11 +38,11 @@ class ReuseTest {
         FileTime time = Files.getLastModifiedTime(corrected);
         Files.setLastModifiedTime(write(office, 1, 2), time);
         office.remove("events/2.parquet");
-        JsonNode third = office.publish("third", TOTAL);
+        JsonNode third = office.publish("third", total(3));
         assertThat(third.path("reused_files").asInt()).isEqualTo(FILES - 2);
         assertThat(table(third, "total")).isEqualTo(totalOf(1, 2, 0, 1));
 
-        assertThat(office.publish("second-again", TOTAL, "without", List.of("reuse"))
+        assertThat(office.publish("second-again", total(4), "without", List.of("reuse"))
                         .path("reused_files")
                         .asInt())
                 .isZero();
@@ -54,38 +51,40 @@ class ReuseTest {
     @Test
     void aKeyWhoseRunReadStoredRowsKnowsItsInput(Office office) throws IOException {
         deliver(office);
-        office.publish("first", TOTAL);
-        assertThat(office.publish("second", TOTAL).path("reused_files").asInt()).isEqualTo(FILES);
+        office.publish("first", total(1));
+        assertThat(office.publish("second", total(2)).path("reused_files").asInt())
+                .isEqualTo(FILES);
 
         write(office, 1, 1);
-        office.publish("second", TOTAL);
+        office.publish("second", total(2));
         write(office, 1, 2);
-        assertThat(office.refusal("second", TOTAL)).contains("events/1.parquet");
+        assertThat(office.refusal("second", total(2))).contains("events/1.parquet");
     }
 
     @Test
     void damagedWorkIsDoneAgain(Office office) throws IOException {
         deliver(office);
-        office.publish("first", TOTAL);
+        office.publish("first", total(1));
         for (var bundle :
                 FileUtils.listFiles(Path.of(office.warehouse() + ".work").toFile(), null, true)) {
-            byte[] bytes = Files.readAllBytes(bundle.toPath());
-            bytes[20] ^= 1;
-            Files.write(bundle.toPath(), bytes);
+            try (var file = new RandomAccessFile(bundle, "rw")) {
+                file.writeLong(-1);
+            }
         }
 
-        JsonNode second = office.publish("second", TOTAL);
+        JsonNode second = office.publish("second", total(2));
         assertThat(second.path("reused_files").asInt()).isLessThan(FILES);
         assertThat(table(second, "total")).isEqualTo(totalOf(1, 1, 1, 1));
-        assertThat(office.publish("third", TOTAL).path("reused_files").asInt()).isEqualTo(FILES);
+        assertThat(office.publish("third", total(3)).path("reused_files").asInt())
+                .isEqualTo(FILES);
     }
 
     @Test
     void objectsOfABucketAreReusedToo(Office office) throws IOException {
         deliver(office);
         String bucket = office.copyToS3();
-        office.publish("first", TOTAL, "input", bucket);
-        JsonNode second = office.publish("second", TOTAL, "input", bucket);
+        office.publish("first", total(1), "input", bucket);
+        JsonNode second = office.publish("second", total(2), "input", bucket);
 
         assertThat(second.path("reused_files").asInt()).isEqualTo(FILES);
         assertThat(table(second, "total")).isEqualTo(totalOf(1, 1, 1, 1));
@@ -99,6 +98,15 @@ class ReuseTest {
         assertThat(office.refusal(
                         "spy", "CREATE TABLE t AS FROM read_parquet('planted/*.parquet')", "input", shelf.toString()))
                 .doesNotContain("secret");
+    }
+
+    /** @param salt gives the same rows by other stages, so that no checkpoint of a slow run stands in for the stored rows */
+    private static String total(int salt) {
+        return """
+                CREATE TABLE total AS
+                SELECT count(*) AS events, sum(cents)::BIGINT AS cents, max(greatest(length(note), %d)) AS note
+                FROM read_parquet('events/*.parquet') WHERE kind = 7;
+                """.formatted(salt);
     }
 
     private static void deliver(Office office) throws IOException {
