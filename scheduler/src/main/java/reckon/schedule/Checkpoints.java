@@ -21,7 +21,7 @@ import reckon.schedule.policy.CheckpointPrice.Occasion;
  * run again. No task waits for any of this.
  */
 final class Checkpoints {
-    private static final long TURN_MILLIS = 100;
+    private static final int TURN_MILLIS = 100;
     private static final int TASKS_A_MILLISECOND = 50;
 
     /** Between the uploads of one worker, and between those of the leader, so that bundles are few. */
@@ -40,7 +40,7 @@ final class Checkpoints {
     private final Run run;
     private final StoredWork work;
     private final Pace pace = new Pace(TASKS_A_MILLISECOND);
-    private final int tasks;
+    private final int things;
     private final long begunMillis;
     private final Map<Member, Upload> uploads = new LinkedHashMap<>();
     private final Map<Member, Long> restsUntilMillis = new HashMap<>();
@@ -51,14 +51,19 @@ final class Checkpoints {
     Checkpoints(Run run, StoredWork work) {
         this.run = run;
         this.work = work;
-        tasks = run.stages.stream().mapToInt(stage -> stage.tasks.size()).sum();
+        // A cut looks at each task, and quickly at each pair of stages.
+        things = TURN_MILLIS * TASKS_A_MILLISECOND
+                + run.stages.stream()
+                        .mapToInt(stage -> stage.tasks.size() + stage.id / TASKS_A_MILLISECOND)
+                        .sum();
         begunMillis = run.now;
     }
 
     void tick() {
         long elapsedMillis = run.now - begunMillis;
         if (elapsedMillis < CheckpointPrice.LEAST_RUN_MILLIS
-                || !pace.takeTurn(tasks + (int) TURN_MILLIS * TASKS_A_MILLISECOND, run.now)) {
+                || !pace.takeTurn(things, run.now)
+                || run.workedMillis() < CheckpointPrice.LEAST_RUN_MILLIS) {
             return;
         }
         if (run.now >= nextTallyMillis) {

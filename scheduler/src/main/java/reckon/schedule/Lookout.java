@@ -3,7 +3,7 @@ package reckon.schedule;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Asks what is stored of one execution, which goes on meanwhile. A run that is over in a moment never asks. */
+/** Asks what is stored of one execution, which goes on meanwhile. A run that is over in a moment, or whose tasks are, never asks. */
 final class Lookout {
     private static final long FIRST_LOOK_MILLIS = 250;
 
@@ -13,13 +13,15 @@ final class Lookout {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final StoredWork work;
-    private long dueMillis;
+    private final long firstMillis;
+ private boolean hasLooked;
+ private long dueMillis = NEVER;
     private boolean isLooking;
     private StoredWork.@Nullable Found found;
 
     Lookout(StoredWork work, long now) {
         this.work = work;
-        this.dueMillis = now + FIRST_LOOK_MILLIS;
+        this.firstMillis = now + FIRST_LOOK_MILLIS;
     }
 
     StoredWork work() {
@@ -29,7 +31,7 @@ final class Lookout {
     /** For a run that has to wait anyway. */
     void lookNow(long now) {
         dueMillis = now;
-        tick(now);
+ lookIfDue(now);
     }
 
     /** More has been stored. */
@@ -37,10 +39,18 @@ final class Lookout {
         dueMillis = Math.min(dueMillis, now + NEXT_LOOK_MILLIS);
     }
 
-    void tick(long now) {
+    void tick(Run run) {
+        if (!hasLooked && run.now >= firstMillis && run.workedMillis() >= FIRST_LOOK_MILLIS) {
+            dueMillis = run.now;
+        }
+        lookIfDue(run.now);
+    }
+
+    private void lookIfDue(long now) {
         if (now >= dueMillis && !isLooking) {
             dueMillis = NEVER;
-            isLooking = true;
+            hasLooked = true;
+ isLooking = true;
             work.find(answer -> {
                 isLooking = false;
                 found = answer;

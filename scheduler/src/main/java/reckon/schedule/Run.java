@@ -62,6 +62,7 @@ final class Run {
     final Map<Long, Attempt> attempts = new LinkedHashMap<>();
     final Set<Attempt> live = new LinkedHashSet<>();
     private final Map<Member, Share> shares = new LinkedHashMap<>();
+ private long closedMillis;
 
     /** Some of its tasks have been found in the store, or put there. */
     boolean hasStoredWork;
@@ -193,7 +194,13 @@ final class Run {
         count(attempt, 1);
     }
 
+    /** What this leader has seen its tasks take so far. A small run may wait long among others, and still have little of this. */
+    long workedMillis() {
+        return closedMillis + live.stream().mapToLong(attempt -> attempt.workedMillis(now)).sum();
+    }
+
     void close(Attempt attempt, State state, String note) {
+        closedMillis += attempt.workedMillis(now);
         setBlocked(attempt, false);
         attempt.state = state;
         attempt.note = note;

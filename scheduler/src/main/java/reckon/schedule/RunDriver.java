@@ -312,7 +312,7 @@ final class RunDriver {
     }
 
     void tick() {
-        lookout.tick(run.now);
+        lookout.tick(run);
         if (takingOver) {
             if (haveInventoriesStopped()) {
                 finishTakingOver();

@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +53,20 @@ class CheckpointsTest {
         assertThat(night(chain(0.1, 1_000)).run().simulation.shelf.storedBytes).isZero();
         assertThat(night(chain(0.5, 1_000_000_000)).run().simulation.shelf.storedBytes)
                 .isLessThanOrEqualTo(100_000);
+    }
+
+    @Test
+    void smallRunsThatWaitLongForEachOtherNeverAskTheStore() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 0.05, plan.hash(plan.stage(2, 0.05), 1, 1_000));
+        var simulation = new Simulation(ClusterModel.of(1, 1, 1), 1);
+        simulation.storesWork = true;
+        simulation.shelf.latencySeconds = () -> {
+            throw new BrokenPromise("The store was asked");
+        };
+        List<Submission> runs = Stream.generate(() -> simulation.submit(plan.build(), false)).limit(30).toList();
+        assertThat(simulation.finish(60)).isTrue();
+        assertThat(runs).allMatch(Submission::isPublished).anyMatch(run -> run.seconds > 3);
     }
 
     @Test
