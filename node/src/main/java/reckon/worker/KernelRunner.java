@@ -48,6 +48,11 @@ final class KernelRunner implements TaskRunner {
     }
 
     @Override
+    public void onOtherWork() {
+        warmUp.onWork();
+    }
+
+    @Override
     public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
         warmUp.onWork();
         try {

@@ -25,6 +25,9 @@ interface TaskRunner extends AutoCloseable {
         return new Fold.Outcome.Lost();
     }
 
+    /** The worker has work that does not pass through here. */
+    default void onOtherWork() {}
+
     /** Whether it has warmed up enough for its worker to join. */
     default boolean isReady(boolean isRunWaiting) {
         return true;

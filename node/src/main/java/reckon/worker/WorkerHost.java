@@ -312,6 +312,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
             long startMillis = nowMillis();
             Order.Restore stored = job.restore().orElse(null);
             if (stored != null) {
+                runner.onOtherWork();
                 TaskReport report = shelved.restore(job, stored, plan.work());
                 onCore(now -> core.finished(job, report, now - startMillis, now));
                 return;

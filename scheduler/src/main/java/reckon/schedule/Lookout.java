@@ -14,8 +14,8 @@ final class Lookout {
 
     private final StoredWork work;
     private final long firstMillis;
- private boolean hasLooked;
- private long dueMillis = NEVER;
+    private boolean hasLooked;
+    private long dueMillis = NEVER;
     private boolean isLooking;
     private StoredWork.@Nullable Found found;
 
@@ -31,7 +31,7 @@ final class Lookout {
     /** For a run that has to wait anyway. */
     void lookNow(long now) {
         dueMillis = now;
- lookIfDue(now);
+        lookIfDue(now);
     }
 
     /** More has been stored. */
@@ -50,7 +50,7 @@ final class Lookout {
         if (now >= dueMillis && !isLooking) {
             dueMillis = NEVER;
             hasLooked = true;
- isLooking = true;
+            isLooking = true;
             work.find(answer -> {
                 isLooking = false;
                 found = answer;

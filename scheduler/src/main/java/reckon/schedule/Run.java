@@ -62,7 +62,7 @@ final class Run {
     final Map<Long, Attempt> attempts = new LinkedHashMap<>();
     final Set<Attempt> live = new LinkedHashSet<>();
     private final Map<Member, Share> shares = new LinkedHashMap<>();
- private long closedMillis;
+    private long closedMillis;
 
     /** Some of its tasks have been found in the store, or put there. */
     boolean hasStoredWork;
@@ -196,7 +196,8 @@ final class Run {
 
     /** What this leader has seen its tasks take so far. A small run may wait long among others, and still have little of this. */
     long workedMillis() {
-        return closedMillis + live.stream().mapToLong(attempt -> attempt.workedMillis(now)).sum();
+        return closedMillis
+                + live.stream().mapToLong(attempt -> attempt.workedMillis(now)).sum();
     }
 
     void close(Attempt attempt, State state, String note) {

@@ -101,7 +101,10 @@ final class SpareCopies {
 
     private void copy(Task task, List<Member> candidates, boolean toAnotherMachine) {
         List<Task.Holder> whole = Lists.filter(task.holders, Task.Holder::whole);
-        if (task.finished == null || task.stored != null || whole.size() != 1 || whole.getFirst().member().draining) {
+        if (task.finished == null
+                || task.stored != null
+                || whole.size() != 1
+                || whole.getFirst().member().draining) {
             return;
         }
         Member owner = whole.getFirst().member();

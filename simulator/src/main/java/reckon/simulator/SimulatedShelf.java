@@ -122,7 +122,7 @@ final class SimulatedShelf {
                         group(stage).put("/" + result.task(), new Entry(new Task(result, run, null), List.of()))));
             }
 
-            /** Scenarios bring their own plans. */
+            // Scenarios bring their own plans.
             @Override
             public void note(SortedMap<String, Long> sparedMillis) {}
 

@@ -1,12 +1,12 @@
 package reckon.simulator;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
@@ -64,7 +64,9 @@ class CheckpointsTest {
         simulation.shelf.latencySeconds = () -> {
             throw new BrokenPromise("The store was asked");
         };
-        List<Submission> runs = Stream.generate(() -> simulation.submit(plan.build(), false)).limit(30).toList();
+        List<Submission> runs = Stream.generate(() -> simulation.submit(plan.build(), false))
+                .limit(30)
+                .toList();
         assertThat(simulation.finish(60)).isTrue();
         assertThat(runs).allMatch(Submission::isPublished).anyMatch(run -> run.seconds > 3);
     }
