@@ -69,14 +69,15 @@ class StableFiltersTest {
                 .isNull();
     }
 
-    /** The filter keeps nearly all rows, so no estimate would move it. Without the events, shipment 0 has a total of 0. */
+    /** The filter keeps nearly all rows, so no estimate would move it. Without its event, the first remark has -1 others. */
     @Test
     void itLeavesNoPartOfAGroupForAFormulaToRaiseOn() {
         rewrites.check(Rule.MOVE_FILTERS, """
-                CREATE VIEW totals AS SELECT shipment, ln(sum(one)) AS size
-                FROM (SELECT shipment, 1 AS one FROM e UNION ALL SELECT 0, 0) GROUP BY shipment;
-                CREATE TABLE low AS FROM totals WHERE shipment BETWEEN 1 AND 30;
-                CREATE TABLE high AS FROM totals WHERE shipment > 20""");
+                CREATE VIEW totals AS SELECT remark, CAST(sum(one) - 1 AS UINTEGER) AS others
+                FROM (SELECT remark, 1 AS one FROM e UNION ALL SELECT 'a remark that makes the row wide 0', 0)
+                GROUP BY remark;
+                CREATE TABLE most AS FROM totals WHERE remark > 'a remark that makes the row wide 0';
+                CREATE TABLE some_more AS FROM totals WHERE remark > 'a remark that makes the row wide 1'""");
     }
 
     private static StableScan stableOf(String sql, PlanOptions options) {

@@ -27,6 +27,7 @@ import reckon.planner.rewrite.column.BlankDeadValues;
 import reckon.planner.rewrite.column.FreshIds;
 import reckon.planner.rewrite.column.PruneColumns;
 import reckon.planner.rewrite.filter.MoveFilters;
+import reckon.planner.rewrite.filter.MoveFilters.Thrift;
 import reckon.planner.rewrite.filter.ReduceByKey;
 import reckon.planner.rewrite.filter.SieveJoins;
 import reckon.planner.rewrite.filter.SkipUnwantedValues;
@@ -67,13 +68,23 @@ public final class Rewriter {
                 ? withStableScans(bound)
                 : bound.withSources(Lists.map(
                         bound.sources(), source -> source.withStable(null).withHints(null)));
-        Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, statistics, options));
-        rewriter.fixMeaning();
-        rewriter.spreadLargeGroups();
-        rewriter.moveFilters(false);
+        Rewriter rewriter = begin(pipeline, statistics, options, Thrift.THROUGHOUT);
+        if (!StableFilters.areImplied(rewriter.pipeline)) {
+            // Otherwise a stable filter could drop a part of a group, whose other branch of a union it has not reached.
+            // That would leave totals on which a later expression could raise.
+            rewriter = begin(pipeline, statistics, options, Thrift.AT_THE_END);
+        }
         rewriter.reduceCost();
         rewriter.finish();
         return new Rewritten(rewriter.pipeline, rewriter.context.notes());
+    }
+
+    private static Rewriter begin(Pipeline pipeline, Statistics statistics, PlanOptions options, Thrift thrift) {
+        Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, statistics, options));
+        rewriter.fixMeaning();
+        rewriter.spreadLargeGroups();
+        rewriter.moveFilters(thrift);
+        return rewriter;
     }
 
     /** A source that has its {@link StableScan} keeps it. The answer depends on no size, sample or option. */
@@ -105,7 +116,7 @@ public final class Rewriter {
                 PlanOptions.defaults(new PlanOptions.Cluster(1, 1, 1, 1L << 30)).allowingGaps();
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, Statistics.NONE, options));
         rewriter.fixMeaning();
-        rewriter.moveFilters(atAnyCost);
+        rewriter.moveFilters(atAnyCost ? Thrift.NONE : Thrift.THROUGHOUT);
         return rewriter;
     }
 
@@ -131,10 +142,10 @@ public final class Rewriter {
     }
 
     /** The first sweep comes before views are merged, so that its notes name the analyst's own statements. */
-    private void moveFilters(boolean atAnyCost) {
+    private void moveFilters(Thrift thrift) {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
         for (int sweep = 0; sweep < FILTER_SWEEPS; sweep++) {
-            run((steps, _) -> MoveFilters.apply(steps, context, atAnyCost));
+            run((steps, _) -> MoveFilters.apply(steps, context, thrift));
             run(Rule.INLINE_VIEWS, InlineViews::apply);
             if (sweep == 0) {
                 run(Rule.ROLL_UP_GROUPS, RollUpGroups::apply);

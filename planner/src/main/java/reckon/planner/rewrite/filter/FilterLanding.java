@@ -15,12 +15,8 @@ import reckon.planner.rewrite.ValueSet;
 
 /**
  * Applies the filters that can go no further, leaving out those that would drop nothing or too little.
- *
- * @param atAnyCost whether no estimate leaves one out
- * @param hasStableFilter whether some scan will get filters that were moved at any cost
  */
-record FilterLanding(
-        KnownPredicates known, Estimator estimator, Guards guards, boolean atAnyCost, boolean hasStableFilter) {
+record FilterLanding(KnownPredicates known, Estimator estimator, Guards guards, MoveFilters.Thrift thrift) {
     /** An optional filter that keeps more than this share costs more to evaluate than it saves. */
     private static final double MAX_KEPT_SHARE = 0.8;
 
@@ -49,18 +45,15 @@ record FilterLanding(
     /** No estimate decides whether a filter goes ahead of a guard. */
     boolean pays(Rel rel, Expr predicate) {
         return !known.holds(rel, predicate)
-                && (atAnyCost
+                && (thrift == MoveFilters.Thrift.NONE
                         || guards.anyIn(rel)
                         || estimator.isSlight(rel)
                         || estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel));
     }
 
-    /**
-     * Whether a filter goes on into a view or below a grouping. A stable filter that dropped a part of a group, because its
-     * like had stopped above the other branch of a union, would leave totals on which a later expression could raise.
-     */
+    /** Whether a filter goes on into a view or below a grouping. */
     boolean goesOn(Rel rel, Expr predicate) {
-        return hasStableFilter ? !known.holds(rel, predicate) : pays(rel, predicate);
+        return thrift == MoveFilters.Thrift.THROUGHOUT ? pays(rel, predicate) : !known.holds(rel, predicate);
     }
 
     /** Whether the join seems to give some row of this side several partners. */

@@ -11,7 +11,6 @@ import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
-import reckon.plan.Source;
 import reckon.planner.ExprText;
 import reckon.planner.Growth;
 import reckon.planner.Rule;
@@ -41,16 +40,18 @@ public final class MoveFilters {
         this.wantedByReaders = wantedByReaders;
     }
 
-    /** @param atAnyCost as in {@link FilterLanding} */
-    public static Pipeline apply(Pipeline pipeline, Context context, boolean atAnyCost) {
+    /** What estimates decide about a filter that another makes redundant. */
+    public enum Thrift {
+        /** Whether it goes on into a view or below a grouping, and whether it is applied where it lands. */
+        THROUGHOUT,
+        /** Only whether it is applied where it lands. */
+        AT_THE_END,
+        NONE
+    }
+
+    public static Pipeline apply(Pipeline pipeline, Context context, Thrift thrift) {
         FilterLanding landing = new FilterLanding(
-                new KnownPredicates(pipeline),
-                context.estimator(pipeline),
-                new Guards(pipeline),
-                atAnyCost,
-                pipeline.sources().stream()
-                        .map(Source::stable)
-                        .anyMatch(stable -> stable != null && stable.dropsRows()));
+                new KnownPredicates(pipeline), context.estimator(pipeline), new Guards(pipeline), thrift);
         Map<String, List<Expr>> wantedByReaders = new HashMap<>();
         List<Step> steps = new ArrayList<>();
         for (Step step : pipeline.steps().reversed()) {

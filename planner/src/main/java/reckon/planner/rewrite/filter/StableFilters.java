@@ -17,6 +17,7 @@ import reckon.planner.Growth;
 import reckon.planner.rewrite.Context;
 import reckon.planner.rewrite.Rels;
 import reckon.planner.rewrite.Simplifier;
+import reckon.planner.rewrite.ValueSet;
 
 /**
  * Finds each source's {@link StableScan}, and puts its filter first on the source's scans. A scan converts only the values of
@@ -70,6 +71,27 @@ public final class StableFilters {
                 .filter(term -> !Raising.canRaise(term)
                         && Raising.readInsideTry(term).findAny().isEmpty())
                 .toList());
+    }
+
+    /** Whether every scan's own filter is sure to drop all that the stable one does, so that adding it changes no rows. */
+    public static boolean areImplied(Pipeline moved) {
+        return moved.steps().stream().allMatch(step -> areImplied(step.body(), List.of(), moved.sources()));
+    }
+
+    private static boolean areImplied(Rel rel, List<Expr> above, List<Source> sources) {
+        StableScan stable =
+                rel instanceof Rel.Scan scan ? sources.get(scan.source()).stable() : null;
+        if (stable != null) {
+            return stable.termsOver(rel.columns()).stream().allMatch(term -> follows(term, above));
+        }
+        List<Expr> own = rel instanceof Rel.Filter filter ? filter.predicate().conjuncts() : List.of();
+        return rel.inputs().stream().allMatch(input -> areImplied(input, own, sources));
+    }
+
+    private static boolean follows(Expr term, List<Expr> known) {
+        return known.stream().anyMatch(each -> ValueSet.implies(each, term))
+                || (term instanceof Expr.Or or && or.terms().stream().anyMatch(part -> follows(part, known)))
+                || (term instanceof Expr.And and && and.terms().stream().allMatch(part -> follows(part, known)));
     }
 
     /** A scan that needs no column reads the smallest, which may be one more than was foreseen. */
