@@ -2,12 +2,14 @@ package reckon.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Priority;
 import reckon.plan.Project;
+import reckon.plan.RunFate;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
@@ -104,6 +106,21 @@ class ProjectRulesTest {
         assertThat(rebuilt.view().projects()).containsExactly(new Project("a", List.of(), 0));
         assertThat(rebuilt.view().published().all()).isEmpty();
         assertThat(rebuilt.view().published("a").all()).hasSize(1);
+    }
+
+    @Test
+    void theRowsOfAFailedCheckStayInTheProjectAndOutlastTheirRun() {
+        admit("a/1");
+        var keep = new Command.KeepFindings(run("a/1").id(), 1, 1000);
+        Run trial = ((Reply.Changed) apply(keep)).run();
+
+        assertThat(apply(keep)).isEqualTo(new Reply.Changed(trial));
+        apply(new Command.Cancel("a/1"));
+        assertThat(apply(keep)).isInstanceOf(Reply.Refused.class);
+        assertThat(trial.key()).startsWith("a/findings-");
+        assertThat(ledger.view().fateOf(trial.id())).isEqualTo(RunFate.OPEN);
+        assertThat(trial.terms().hasExpiredAt(1000 + Duration.ofDays(1).toMillis()))
+                .isTrue();
     }
 
     @Test

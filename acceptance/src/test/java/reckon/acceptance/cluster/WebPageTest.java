@@ -130,8 +130,11 @@ class WebPageTest {
                     .json()
                     .path("token")
                     .asString();
-            cluster.run("checked", sql.formatted("x") + "FROM t;\nCREATE CHECK three AS FROM range(3);")
-                    .expect(1);
+            String failed = cluster.run("checked", sql.formatted("x") + "FROM t;\nCREATE CHECK three AS FROM range(3);")
+                    .expect(1)
+                    .json()
+                    .path("run_id")
+                    .asString();
             cluster.run(KEY, sql.formatted("old"), "--priority", "high").expect(0);
             String trial = cluster.run(KEY, sql.formatted("<b>new"), "--dry-run", "--replaces", KEY)
                     .expect(0)
@@ -183,6 +186,11 @@ class WebPageTest {
             Wait.until("the timeline is stored", () -> Files.exists(timeline));
             cluster.close();
             cluster.start();
+            cluster.run("checked", "CREATE TABLE mended AS SELECT 1").expect(0);
+            assertThat(get(address, "/v1/runs/checked/detail?id=" + failed, reader)
+                            .body())
+                    .contains("three")
+                    .doesNotContain("mended");
             assertThat(cluster.call("explain", "--analyze", "acme/night")
                             .expect(0)
                             .out())
