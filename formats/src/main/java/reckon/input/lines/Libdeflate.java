@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.airlift.compress.v3.internal.NativeLoader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -12,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.util.Optional;
-import org.slf4j.LoggerFactory;
+import reckon.parquet.NativeCodecs;
 
 /**
  * The libdeflate that aircompressor ships. Its own binding would keep the collector waiting for the whole call, and does not tell
@@ -21,29 +20,22 @@ import org.slf4j.LoggerFactory;
 final class Libdeflate {
     private record Calls(MethodHandle allocate, MethodHandle inflate, MethodHandle free) {}
 
-    private static final Optional<Calls> CALLS = load();
+    private static final Optional<Calls> CALLS = NativeCodecs.deflate().map(Libdeflate::callsOf);
 
     private Libdeflate() {}
 
     @SuppressWarnings("restricted")
-    private static Optional<Calls> load() {
-        try {
-            SymbolLookup library = NativeLoader.loadLibrary("deflate");
-            Linker linker = Linker.nativeLinker();
-            return Optional.of(new Calls(
-                    linker.downcallHandle(
-                            library.findOrThrow("libdeflate_alloc_decompressor"), FunctionDescriptor.of(ADDRESS)),
-                    linker.downcallHandle(
-                            library.findOrThrow("libdeflate_gzip_decompress_ex"),
-                            FunctionDescriptor.of(
-                                    JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS)),
-                    linker.downcallHandle(
-                            library.findOrThrow("libdeflate_free_decompressor"), FunctionDescriptor.ofVoid(ADDRESS))));
-        } catch (LinkageError e) {
-            LoggerFactory.getLogger(Libdeflate.class)
-                    .info("gzip is inflated by the JDK, which is slower: {}", e.toString());
-            return Optional.empty();
-        }
+    private static Calls callsOf(SymbolLookup library) {
+        Linker linker = Linker.nativeLinker();
+        return new Calls(
+                linker.downcallHandle(
+                        library.findOrThrow("libdeflate_alloc_decompressor"), FunctionDescriptor.of(ADDRESS)),
+                linker.downcallHandle(
+                        library.findOrThrow("libdeflate_gzip_decompress_ex"),
+                        FunctionDescriptor.of(
+                                JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS)),
+                linker.downcallHandle(
+                        library.findOrThrow("libdeflate_free_decompressor"), FunctionDescriptor.ofVoid(ADDRESS)));
     }
 
     static boolean isThere() {

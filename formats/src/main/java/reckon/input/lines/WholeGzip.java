@@ -5,11 +5,14 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
-import java.util.concurrent.Semaphore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOFunction;
+import org.apache.commons.io.input.ClosedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WholeGzip extends InputStream {
     /** Outside the heap, for the whole process. It is what a worker leaves for DuckDB's uncounted memory, which a scan does not use. */
-    private static final Semaphore ROOM =
-            new Semaphore((int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 12));
+    private static final Buffers ROOM = new Buffers(Runtime.getRuntime().maxMemory() / 12);
 
     private static final int LEAST_BYTES = 64 << 10;
     private static final int COPIED_BYTES = 128 << 10;
@@ -27,16 +29,15 @@ final class WholeGzip extends InputStream {
     private final InputStream stored;
     private final long size;
     private final IOFunction<InputStream, InputStream> streaming;
-    private final Semaphore room;
-    private @Nullable Arena arena;
-    private int heldBytes;
+    private final Buffers room;
+    private final List<Buffers.Buffer> held = new ArrayList<>();
     private @Nullable InputStream text;
 
     WholeGzip(InputStream stored, long size, IOFunction<InputStream, InputStream> streaming) {
         this(stored, size, streaming, ROOM);
     }
 
-    WholeGzip(InputStream stored, long size, IOFunction<InputStream, InputStream> streaming, Semaphore room) {
+    WholeGzip(InputStream stored, long size, IOFunction<InputStream, InputStream> streaming, Buffers room) {
         this.stored = stored;
         this.size = size;
         this.streaming = streaming;
@@ -46,35 +47,33 @@ final class WholeGzip extends InputStream {
     private InputStream text() throws IOException {
         if (text == null) {
             // Text is mostly three times as long, or more.
-            boolean mayFit = size >= LEAST_BYTES && size <= room.availablePermits() / 4;
-            text = mayFit && Libdeflate.isThere() && hold(size) ? inflated() : streaming.apply(stored);
+            boolean mayFit = size >= LEAST_BYTES && size <= room.freeBytes() / 4 && Libdeflate.isThere();
+            MemorySegment packed = mayFit ? hold(size) : null;
+            text = packed == null ? streaming.apply(stored) : inflated(packed);
         }
         return text;
     }
 
-    private boolean hold(long bytes) {
-        boolean fits = bytes <= Integer.MAX_VALUE && room.tryAcquire((int) bytes);
-        heldBytes += fits ? (int) bytes : 0;
-        return fits;
+    private @Nullable MemorySegment hold(long bytes) {
+        Optional<Buffers.Buffer> taken = room.take(bytes);
+        taken.ifPresent(held::add);
+        return taken.map(buffer -> buffer.bytes().asSlice(0, bytes)).orElse(null);
     }
 
-    private InputStream inflated() throws IOException {
-        arena = Arena.ofShared();
-        MemorySegment packed = arena.allocate(size);
+    private InputStream inflated(MemorySegment packed) throws IOException {
         byte[] piece = new byte[COPIED_BYTES];
-        for (long at = 0, count; (count = stored.readNBytes(piece, 0, piece.length)) > 0; at += count) {
-            MemorySegment.copy(piece, 0, packed, JAVA_BYTE, at, (int) count);
+        for (long at = 0; at < size; at += piece.length) {
+            int count = (int) Math.min(piece.length, size - at);
+            IOUtils.readFully(stored, piece, 0, count);
+            MemorySegment.copy(piece, 0, packed, JAVA_BYTE, at, count);
         }
         long claimed = Integer.toUnsignedLong(
                 packed.get(JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN), size - Integer.BYTES));
-        // A file of many short members says little of its first.
-        if (claimed > size && hold(claimed)) {
-            MemorySegment plain = arena.allocate(claimed);
-            if (Libdeflate.inflates(packed, plain)) {
-                return new Bytes(plain);
-            }
-        }
-        return streaming.apply(new Bytes(packed));
+        // The last of many short members says nothing of the first.
+        MemorySegment plain = claimed > size ? hold(claimed) : null;
+        return plain != null && Libdeflate.inflates(packed, plain)
+                ? new Bytes(plain)
+                : streaming.apply(new Bytes(packed));
     }
 
     @Override
@@ -89,11 +88,10 @@ final class WholeGzip extends InputStream {
 
     @Override
     public void close() throws IOException {
-        try (InputStream _ = text;
-                Arena _ = arena) {
-            room.release(heldBytes);
-            heldBytes = 0;
-            arena = null;
+        try (InputStream _ = text) {
+            text = ClosedInputStream.INSTANCE;
+            held.forEach(room::giveBack);
+            held.clear();
         }
     }
 

@@ -9,14 +9,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Semaphore;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
+import reckon.parquet.NativeCodecs;
 
 class WholeGzipTest {
     private static final int AMPLE = 16 << 20;
+
+    static {
+        // As in a worker, whose other codecs come first.
+        NativeCodecs.load();
+    }
 
     private final byte[] text = digits(1 << 20);
     private final byte[] gzip = packed(text);
@@ -26,6 +32,21 @@ class WholeGzipTest {
     void oneMemberThatFitsNeedsNoStreamingReader() throws IOException {
         assertThat(read(gzip, AMPLE)).isEqualTo(text);
         assertThat(wasStreamed).isFalse();
+    }
+
+    @Test
+    void aBufferThatIsUsedAgainShowsNothingOfItsLastText() throws IOException {
+        Buffers room = new Buffers(AMPLE);
+        Buffers.Buffer other = room.take(1).orElseThrow();
+        for (byte[] each : List.of(text, Arrays.copyOfRange(text, 7, text.length / 2))) {
+            byte[] stored = packed(each);
+            try (InputStream in = new WholeGzip(
+                    new ByteArrayInputStream(stored), stored.length, _ -> InputStream.nullInputStream(), room)) {
+                assertThat(in.readAllBytes()).isEqualTo(each);
+            }
+        }
+        room.giveBack(other);
+        assertThat(other.arena().scope().isAlive()).isFalse();
     }
 
     @Test
@@ -56,7 +77,7 @@ class WholeGzipTest {
     }
 
     private byte[] read(byte[] stored, int roomBytes) throws IOException {
-        Semaphore room = new Semaphore(roomBytes);
+        Buffers room = new Buffers(roomBytes);
         try (InputStream in = new WholeGzip(
                 new ByteArrayInputStream(stored),
                 stored.length,
@@ -67,7 +88,7 @@ class WholeGzipTest {
                 room)) {
             return in.readAllBytes();
         } finally {
-            assertThat(room.availablePermits()).isEqualTo(roomBytes);
+            assertThat(room.freeBytes()).isEqualTo(roomBytes);
         }
     }
 
