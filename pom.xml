@@ -19,6 +19,7 @@
     <module>formats</module>
     <module>csv</module>
     <module>json</module>
+    <module>avro</module>
     <module>input</module>
     <module>iceberg</module>
     <module>kernel</module>

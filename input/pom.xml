@@ -34,6 +34,13 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>dev.reckon</groupId>
+      <artifactId>reckon-avro</artifactId>
+      <version>${project.version}</version>
+      <!-- It is found as a service. -->
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
       <version>1.6.23</version>

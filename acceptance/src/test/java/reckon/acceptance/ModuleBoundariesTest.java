@@ -56,7 +56,18 @@ class ModuleBoundariesTest {
                 .resideOutsideOfPackages("reckon.iceberg..", "reckon.transfer.lake..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("org.apache.iceberg..", "org.apache.avro..")
+                .resideInAnyPackage("org.apache.iceberg..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyThoseAndTheReaderOfAvroKnowAvrosLibrary() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("reckon.iceberg..", "reckon.transfer.lake..", "reckon.input.avro..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("org.apache.avro..")
                 .check(PRODUCT);
     }
 

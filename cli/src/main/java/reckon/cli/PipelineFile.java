@@ -38,6 +38,12 @@ final class PipelineFile {
                     "Read the paths that begin with NAME/ from that folder or address on S3, and not from --input.")
     List<String> mounts = new ArrayList<>();
 
+    @Option(
+            names = "--exclude",
+            paramLabel = "GLOB",
+            description = "Leave out the input files that match, as if they were not there.")
+    List<String> excluded = new ArrayList<>();
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "The text of getvariable('NAME').")
     Map<String, String> variables = new TreeMap<>();
 

@@ -147,6 +147,7 @@ final class PlanningOptions {
                 PipelineFile.placesOf(pipeline.mounts),
                 waivers.dropKeys(),
                 waivers.allowStale(),
-                project);
+                project,
+                pipeline.excluded);
     }
 }

@@ -102,7 +102,10 @@ final class ReferenceCommand implements Callable<Integer> {
         Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, project, replaces));
         List<String> tables;
         try (ReferenceInput input = new ReferenceInput(
-                new Mounts(Path.of(pipeline.input).toRealPath().toString(), PipelineFile.placesOf(pipeline.mounts)),
+                new Mounts(
+                        Path.of(pipeline.input).toRealPath().toString(),
+                        PipelineFile.placesOf(pipeline.mounts),
+                        pipeline.excluded),
                 published(),
                 view,
                 new Waivers(allowDuplicates, true, true, true),

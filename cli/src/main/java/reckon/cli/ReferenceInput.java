@@ -29,6 +29,8 @@ import reckon.input.catalog.Catalog;
 import reckon.input.delivery.Delivery;
 import reckon.input.delivery.InputFiles;
 import reckon.input.delivery.PinnedCopies;
+import reckon.input.format.Pin;
+import reckon.input.pin.Pins;
 import reckon.input.scan.Scanner;
 import reckon.input.site.LocalSite;
 import reckon.input.store.OpenFile;
@@ -49,6 +51,7 @@ import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.night.InputRecord;
 import reckon.planner.driver.ReadFields;
+import reckon.s3.S3Address;
 import reckon.sql.Limits;
 import reckon.sql.Sql;
 import reckon.sql.apart.Binders;
@@ -59,7 +62,7 @@ import reckon.task.SourceCopy;
 
 /**
  * Gives the reference run the input that a run would read. DuckDB reads the pinned files itself where it is known to read
- * them rightly. Of any others it gets a copy, which Reckon's readers make.
+ * them rightly. Of any others it gets a copy, which Reckon's readers make, or {@link ReferenceJson}.
  */
 final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private final LocalSite site = new LocalSite();
@@ -160,7 +163,8 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     public String tableOf(SourceSpec spec) {
         return tables.computeIfAbsent(spec, _ -> {
             Source source = catalog.pin(spec);
-            String files = Sql.list(Lists.map(source.files(), file -> Sql.glob(rootOf(source) + "/" + file.path())));
+            String files = Sql.list(Lists.map(
+                    source.files(), file -> Sql.glob(Mounts.of(rootOf(source)).input() + "/" + file.path())));
             String direct = "read_parquet(" + files + ", hive_partitioning = false)";
             return withBareNulls(source, isPlain(source, files, direct) ? direct : copyOf(source));
         });
@@ -244,6 +248,9 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 file -> {
                     Path copy = copies.resolve(UUID.randomUUID() + ".parquet");
                     SourceCopy.write(rootOf(source), source, file, read, filter, timeZone, copy);
+                    if (read.equals(all) && filter.equals(Expr.Literal.TRUE) && ReferenceJson.reads(source)) {
+                        readIndependently(source, file, copy);
+                    }
                     return Sql.glob(copy.toString());
                 });
         String select = Sql.commas(
@@ -257,6 +264,16 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 + (files.isEmpty()
                         ? " LIMIT 0)"
                         : " FROM read_parquet(" + Sql.list(files) + ", hive_partitioning = false))");
+    }
+
+    private void readIndependently(Source source, int file, Path copy) {
+        Pin pin = new Pins(source).get(file);
+        Mounts mounts = Mounts.of(root);
+        String path = pin.file().path();
+        if (pin.file().rows() > 0 && !S3Address.matches(mounts.placeOf(path))) {
+            ReferenceJson.replaceCopy(
+                    Path.of(mounts.placeOf(path), mounts.within(path)), pin, source.columns(), timeZone, copy);
+        }
     }
 
     @Override

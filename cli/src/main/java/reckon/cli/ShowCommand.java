@@ -61,6 +61,7 @@ final class ShowCommand implements Callable<Integer> {
         addList(lines, "Runs that it made stale", run.path("made_stale"), JsonNode::asString);
         addList(lines, "Guards set aside", run.path("overrides"), JsonNode::asString);
         addMap(lines, "Mounts", run.path("mounts"), JsonNode::asString);
+        addList(lines, "Excluded", run.path("exclude"), JsonNode::asString);
         addMap(lines, "Variables", run.path("variables"), JsonNode::asString);
         addMap(lines, "Rows", run.path("tables"), JsonNode::asString);
         addMap(

@@ -64,6 +64,7 @@ final class UsualRun {
             case "--key" -> run.key = value;
             case "--input" -> run.planning.pipeline.input = value;
             case "--mount" -> run.planning.pipeline.mounts.add(value);
+            case "--exclude" -> run.planning.pipeline.excluded.add(value);
             case "--time-zone" -> run.planning.pipeline.timeZone = value;
             case "--deadline" -> run.deadline = value;
             case "--cluster" -> run.cluster.cluster = value;

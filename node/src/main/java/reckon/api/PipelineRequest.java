@@ -33,6 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param dropKeys whether a replacement may release keys that later runs saw as claimed
  * @param allowStale whether it may read tables that were computed from a run which has since been replaced
  * @param project whose runs, series and indexes it meets
+ * @param exclude globs of input files to leave out
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -60,7 +61,8 @@ public record PipelineRequest(
         SortedMap<String, String> mounts,
         Boolean dropKeys,
         Boolean allowStale,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> exclude) {
     /** The input of a request that may read no file. Nothing can lie under it. */
     public static final String NO_INPUT = "/dev/null";
 
@@ -85,6 +87,17 @@ public record PipelineRequest(
         variables = Objects.requireNonNullElseGet(variables, TreeMap::new);
         mounts = Objects.requireNonNullElseGet(mounts, TreeMap::new);
         mounts.forEach(Mounts::check);
+        exclude = Objects.requireNonNullElse(exclude, List.of());
+        for (String glob : exclude) {
+            if (glob == null
+                    || glob.isEmpty()
+                    || glob.indexOf('\0') >= 0
+                    || glob.startsWith("/")
+                    || glob.contains("://")) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE, "--exclude takes a path or glob relative to --input");
+            }
+        }
         lastSeen = Objects.requireNonNullElseGet(lastSeen, TreeMap::new);
         timeZone = Objects.requireNonNullElse(timeZone, "UTC");
         plan = Objects.requireNonNullElse(plan, "auto");
@@ -95,7 +108,13 @@ public record PipelineRequest(
 
     /** What its paths are relative to, as in {@link Mounts#root}. */
     public String root() {
-        return new Mounts(input, mounts).root();
+        return new Mounts(input, mounts, exclude).root();
+    }
+
+    public PipelineRequest excluding(List<String> more) {
+        ObjectNode fields = ApiJson.MAPPER.valueToTree(this);
+        more.forEach(fields.withArrayProperty("exclude")::add);
+        return ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
     }
 
     public PipelineRequest in(String owner) {

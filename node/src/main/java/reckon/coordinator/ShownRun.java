@@ -43,6 +43,7 @@ record ShownRun(
         @Nullable List<String> overrides,
         @Nullable String input,
         @Nullable SortedMap<String, String> mounts,
+        @Nullable List<String> exclude,
         @Nullable List<Input> inputs,
         @Nullable SortedMap<String, Long> tables,
         List<String> notRecorded) {
@@ -119,6 +120,7 @@ record ShownRun(
                 fields.of("overrides", account.map(RunAccount::overrides)),
                 mounts.map(Mounts::input).orElse(null),
                 mounts.map(Mounts::places).orElse(null),
+                mounts.map(Mounts::excluded).orElse(null),
                 fields.of(
                         "inputs",
                         input.map(read -> Lists.map(

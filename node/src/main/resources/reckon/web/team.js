@@ -135,6 +135,7 @@ export function record(run, kept) {
       Numbers: ([, { first, last }]) => `${count(first)} to ${count(last)}`,
     }),
     ...part("Runs that it read", kept.covers ?? [], { Key: runLink }),
+    ...part("Excluded", kept.exclude ?? [], { Glob: (glob) => glob }),
     ...part("Mounts", Object.entries(kept.mounts ?? {}), { Name: ([name]) => name, Place: ([, place]) => place }),
     ...part(`Input under ${kept.input}`, kept.inputs ?? [], {
       File: ({ path }) => path,

@@ -1,5 +1,6 @@
 package reckon.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -7,13 +8,17 @@ import java.util.TreeMap;
 /**
  * Where the paths of a run lead. One that begins with a mount's name lies in its place, and any other under the input.
  *
- * <p>Requests and records carry it as one text, its {@link #root}. Without mounts that is the input itself.
+ * <p>Requests and records carry it as one text, its {@link #root}. Without mounts and exclusions that is the input itself.
  *
  * @param places folders and {@code s3://} addresses, by name
+ * @param excluded globs of the files that no listing finds
  */
-public record Mounts(String input, SortedMap<String, String> places) {
+public record Mounts(String input, SortedMap<String, String> places, List<String> excluded) {
     /** No path has one. */
     private static final String SEPARATOR = "\0";
+
+    /** Stands where a mount has its name. None can have this one. */
+    private static final String EXCLUDED = "*";
 
     /** The name of the input, beside those of the mounts. */
     public static final String INPUT = "";
@@ -21,10 +26,15 @@ public record Mounts(String input, SortedMap<String, String> places) {
     public static Mounts of(String root) {
         String[] parts = root.split(SEPARATOR, -1);
         SortedMap<String, String> places = new TreeMap<>();
+        List<String> excluded = new ArrayList<>();
         for (int i = 1; i < parts.length; i += 2) {
-            places.put(parts[i], parts[i + 1]);
+            if (parts[i].equals(EXCLUDED)) {
+                excluded.add(parts[i + 1]);
+            } else {
+                places.put(parts[i], parts[i + 1]);
+            }
         }
-        return new Mounts(parts[0], places);
+        return new Mounts(parts[0], places, excluded);
     }
 
     public static void check(String name, String place) {
@@ -45,6 +55,7 @@ public record Mounts(String input, SortedMap<String, String> places) {
         StringBuilder root = new StringBuilder(input);
         places.forEach((name, place) ->
                 root.append(SEPARATOR).append(name).append(SEPARATOR).append(place));
+        excluded.forEach(glob -> root.append(SEPARATOR + EXCLUDED + SEPARATOR).append(glob));
         return root.toString();
     }
 
@@ -80,6 +91,8 @@ public record Mounts(String input, SortedMap<String, String> places) {
 
     @Override
     public String toString() {
-        return places.isEmpty() ? input : input + " with the mounts " + places;
+        return input
+                + (places.isEmpty() ? "" : " with the mounts " + places)
+                + (excluded.isEmpty() ? "" : ", less what --exclude leaves out");
     }
 }

@@ -54,8 +54,8 @@ class RefusalTest {
             FROM read_parquet(CAST(current_date AS VARCHAR))                  | 2 | pass the value with --set
             CREATE MACRO m(p) AS TABLE FROM read_parquet(p)                   | 2 | must be a constant
             FROM read_text('x.text')                                          | 2 | read_text is not supported
-            FROM 'x.json'                                                     | 2 | read_parquet and read_csv
-            FROM glob('*')                                                    | 2 | read_parquet and read_csv
+            FROM 'x.json'                                                     | 2 | read_parquet, read_csv
+            FROM glob('*')                                                    | 2 | read_parquet, read_csv
             FROM duckdb_settings()                                            | 2 | duckdb_settings is not supported
             FROM information_schema.tables                                    | 2 | is not supported
             DESCRIBE v                                                        | 2 | DESCRIBE is not supported

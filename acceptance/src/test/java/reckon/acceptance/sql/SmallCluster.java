@@ -93,6 +93,7 @@ final class SmallCluster implements AutoCloseable {
                         null,
                         null,
                         null,
+                        null,
                         null),
                 _ -> {});
     }

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
+import reckon.input.format.FaultyFiles.Fault;
 import reckon.input.store.Origin;
 import reckon.input.store.Unreadable;
 import reckon.plan.ReckonException;
@@ -57,24 +58,42 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
                 .toList();
     }
 
-    /** Throws the failure of a wanted file, unless only one copy is out of reach and another is not. */
+    /**
+     * Throws the failure of a wanted file, unless only one copy is out of reach and another is not.
+     *
+     * @param mayBeExcluded whether a run could do without a file, if it has others
+     */
     public static void requireReadable(
-            List<AgreedFile> files, List<Survey> surveys, List<String> machines, Predicate<Unreadable> wanted) {
+            List<AgreedFile> files,
+            List<Survey> surveys,
+            List<String> machines,
+            Predicate<Unreadable> wanted,
+            Predicate<String> mayBeExcluded) {
         if (surveys.stream().allMatch(survey -> survey.unreadable().isEmpty())) {
             return;
         }
         Set<String> readable = files.stream().map(file -> file.file.path()).collect(Collectors.toSet());
+        Map<String, Fault> faults = new LinkedHashMap<>();
         for (int site = 0; site < surveys.size(); site++) {
             for (Unreadable copy : surveys.get(site).unreadable()) {
                 ReckonException failure = copy.on(machines.isEmpty() ? "" : machines.get(site));
                 boolean hasStandIn = copy.ofThisCopy()
                         && (copy.path().isEmpty() ? !files.isEmpty() : readable.contains(copy.path()));
-                if (!hasStandIn && (copy.path().isEmpty() || wanted.test(copy))) {
+                if (hasStandIn || !(copy.path().isEmpty() || wanted.test(copy))) {
+                    LoggerFactory.getLogger(AgreedFile.class).warn("A file is passed over. {}", failure.getMessage());
+                } else if (copy.kind() == DATA
+                        && !copy.ofThisCopy()
+                        && !copy.refused()
+                        && !files.isEmpty()
+                        && !copy.path().isEmpty()
+                        && mayBeExcluded.test(copy.path())) {
+                    faults.putIfAbsent(copy.path(), new Fault(copy.path(), String.valueOf(failure.getMessage())));
+                } else if (faults.isEmpty()) {
                     throw failure;
                 }
-                LoggerFactory.getLogger(AgreedFile.class).warn("A file is passed over. {}", failure.getMessage());
             }
         }
+        FaultyFiles.refuse(List.copyOf(faults.values()));
     }
 
     public boolean hasRows() {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.input.Database;
@@ -100,6 +101,17 @@ public final class Sampler {
     private String copy(String query) {
         return "COPY (" + query + ") TO " + Sql.literal(target.toString())
                 + " (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0)";
+    }
+
+    /** For {@link Pieces#firstRows}: JSON lines with the keys c0, c1 and so on, as a table. */
+    public static String tableOfJson(byte[] lines, List<Type> types, Path spare) {
+        List<Integer> positions = IntStream.range(0, types.size()).boxed().toList();
+        return "read_json(" + Sql.literal(Sql.glob(Scratch.write(spare, lines).toString()))
+                + ", format = 'newline_delimited', records = true, hive_partitioning = false, ignore_errors = true, columns = {"
+                + Sql.commas(
+                        positions,
+                        position -> "c" + position + ": "
+                                + Sql.literal(types.get(position).sql())) + "})";
     }
 
     public static int mostRows(SampleRequest request) {

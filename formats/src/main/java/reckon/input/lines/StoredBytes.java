@@ -7,7 +7,7 @@ import reckon.input.store.OpenFile;
 import reckon.parquet.ByteRange;
 
 /** A range of a file as a stream. */
-final class StoredBytes extends InputStream {
+public final class StoredBytes extends InputStream {
     private static final int READ_AHEAD_BYTES = 8 << 20;
 
     private final OpenFile file;
@@ -17,7 +17,7 @@ final class StoredBytes extends InputStream {
     private long expected;
     private int heldBack;
 
-    StoredBytes(OpenFile file, ByteRange range, boolean readAhead) {
+    public StoredBytes(OpenFile file, ByteRange range, boolean readAhead) {
         this.file = file;
         position = range.start();
         end = range.end();
@@ -29,7 +29,7 @@ final class StoredBytes extends InputStream {
         expectMore();
     }
 
-    long position() {
+    public long position() {
         return position;
     }
 

@@ -272,16 +272,20 @@ public final class Catalog implements AutoCloseable {
      */
     public void refuseCopies(Source source, boolean listed, Predicate<Sample> mayPass, InputFiles files) {
         Pins pins = new Pins(source);
-        admitted(source)
-                .ifPresent(found -> Copies.refuse(
-                        found.delivered(),
-                        found.keys(),
-                        source.spec().format(),
-                        listed || source.fields().stream().anyMatch(field -> pins.isFilename(field.name())),
-                        file -> Sampling.ofShortText(input.root(), source, file.path())
-                                .map(request -> mayPass.test(input.sample(source.spec(), request, 0)))
-                                .orElse(true),
-                        files));
+        try {
+            admitted(source)
+                    .ifPresent(found -> Copies.refuse(
+                            found.delivered(),
+                            found.keys(),
+                            source.spec().format(),
+                            listed || source.fields().stream().anyMatch(field -> pins.isFilename(field.name())),
+                            file -> Sampling.ofShortText(input.root(), source, file.path())
+                                    .map(request -> mayPass.test(input.sample(source.spec(), request, 0)))
+                                    .orElse(true),
+                            files));
+        } catch (ReckonException refusal) {
+            throw input.noted(refusal);
+        }
     }
 
     /** By path, the checksums that lie beside the files of these sources. A run that exists has pinned its versions. */

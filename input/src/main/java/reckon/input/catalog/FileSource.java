@@ -28,6 +28,7 @@ import reckon.input.store.Glob;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pinning;
+import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
@@ -176,7 +177,11 @@ public final class FileSource implements RunSource {
 
     private Admitted admitted() {
         if (!isPinned) {
-            last = admit();
+            try {
+                last = admit();
+            } catch (ReckonException refusal) {
+                throw input.noted(refusal);
+            }
             isPinned = true;
         }
         return Objects.requireNonNull(last);

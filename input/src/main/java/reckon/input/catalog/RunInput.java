@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.folders.KeyFolders;
 import reckon.input.format.AgreedFile;
+import reckon.input.format.FaultyFiles;
+import reckon.input.format.FaultyFiles.Fault;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
@@ -47,6 +50,7 @@ public final class RunInput {
     private Supplier<Collection<String>> earlierInput = List::of;
     private Optional<Future<Disputes>> disputes = Optional.empty();
     private volatile boolean trustsGuesses;
+    private final List<List<Fault>> faults = new CopyOnWriteArrayList<>();
 
     RunInput(Machines machines, InputSite shared, String input) {
         this.machines = machines;
@@ -116,6 +120,21 @@ public final class RunInput {
         }
     }
 
+    /** Returns the refusal, whose cause does not outlive the binder. */
+    ReckonException noted(ReckonException refusal) {
+        Optional.of(FaultyFiles.behind(refusal)).filter(some -> !some.isEmpty()).ifPresent(faults::add);
+        return refusal;
+    }
+
+    /** The damaged or doubled files for which the run was refused in these words. */
+    public List<Fault> faultsBehind(ReckonException refusal) {
+        return faults.stream()
+                .filter(some -> String.valueOf(refusal.getMessage())
+                        .contains(some.getFirst().message()))
+                .findFirst()
+                .orElse(List.of());
+    }
+
     /** How long the machines took for the first survey, in words. Empty if there was none. */
     public synchronized String account() {
         surveying.finishRound();
@@ -168,7 +187,8 @@ public final class RunInput {
                 holders,
                 copy -> globs.stream().anyMatch(glob -> glob.matches(copy.path()))
                         ? needed.test(copy.path()) && !(copy.isAbsent() && runExists())
-                        : !runExists());
+                        : !runExists(),
+                path -> spec instanceof SourceSpec.Files && globs.stream().anyMatch(glob -> glob.matches(path)));
         admitted.ifPresent(first -> first.requireUnchangedIn(found, RunListing.searchedBy(request)));
         listing.add(request, found);
         requireMatches(globs, found);

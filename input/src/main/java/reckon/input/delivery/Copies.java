@@ -1,7 +1,5 @@
 package reckon.input.delivery;
 
-import static reckon.plan.ReckonException.Kind.DATA;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,12 +14,13 @@ import java.util.stream.Stream;
 import reckon.input.delivery.CopyNames.Pair;
 import reckon.input.folders.HivePartitions;
 import reckon.input.format.AgreedFile;
+import reckon.input.format.FaultyFiles;
+import reckon.input.format.FaultyFiles.Fault;
 import reckon.input.format.FolderKeys;
 import reckon.input.lines.Unpacked.Start;
 import reckon.input.store.Glob;
 import reckon.plan.Format;
 import reckon.plan.Lists;
-import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 
 /**
@@ -65,16 +64,19 @@ public final class Copies {
     /** Packing or unpacking a file often leaves both forms. */
     public static void refusePacked(List<AgreedFile> files) {
         Map<String, String> byPlainName = new HashMap<>();
+        List<Fault> faults = new ArrayList<>();
         for (AgreedFile file : files) {
             String path = file.file().path();
             String other = byPlainName.put(Glob.unpacked(path), path);
             if (other != null) {
-                throw new ReckonException(
-                        DATA,
+                // The packed one stays, since it cannot be cut short unnoticed.
+                faults.add(new Fault(
+                        other,
                         "One source has both " + other + " and " + path + ", which by name are one file."
-                                + " Remove one, or rename it if its rows are others.");
+                                + " Remove one, or rename it if its rows are others."));
             }
         }
+        FaultyFiles.refuse(faults);
     }
 
     /**
@@ -118,28 +120,27 @@ public final class Copies {
                 .filter(group -> group.size() > 1)
                 .map(group -> Lists.map(group, AgreedFile::file))
                 .toList();
+        List<Fault> faults = new ArrayList<>();
         for (List<PinnedFile> group : withEqualStarts(groups, START_BYTES, input)) {
-            // A few settle most groups, and spare reading the rest.
-            for (List<PinnedFile> some : List.of(group.subList(0, Math.min(MOST_NAMED, group.size())), group).stream()
-                    .distinct()
-                    .toList()) {
-                withEqualStarts(List.of(some), Long.MAX_VALUE, input).stream()
-                        .filter(equal -> counts.test(equal.getFirst()))
-                        .findFirst()
-                        .ifPresent(Copies::refuseAll);
-            }
+            withEqualStarts(List.of(group), Long.MAX_VALUE, input).stream()
+                    .filter(equal -> counts.test(equal.getFirst()))
+                    .forEach(equal -> faults.addAll(allButTheFirstOf(equal)));
         }
+        FaultyFiles.refuse(faults);
     }
 
-    private static void refuseAll(List<PinnedFile> equal) {
-        List<String> paths =
-                equal.stream().limit(MOST_NAMED).map(PinnedFile::path).toList();
-        String more = String.join(", ", paths.subList(2, paths.size()));
-        throw new ReckonException(
-                DATA,
-                paths.get(1) + " is a copy of " + paths.getFirst()
-                        + ", so its rows would count twice. Remove one. If they should, " + IF_BOTH_COUNT + "."
-                        + (more.isEmpty() ? "" : " The same holds for " + more + "."));
+    private static List<Fault> allButTheFirstOf(List<PinnedFile> equal) {
+        List<String> paths = Lists.map(equal, PinnedFile::path);
+        String more = String.join(", ", paths.subList(2, Math.min(MOST_NAMED, paths.size())));
+        return Lists.map(
+                paths.subList(1, paths.size()),
+                copy -> new Fault(
+                        copy,
+                        copy + " is a copy of " + paths.getFirst()
+                                + ", so its rows would count twice. Remove one. If they should, " + IF_BOTH_COUNT + "."
+                                + (more.isEmpty() || !copy.equals(paths.get(1))
+                                        ? ""
+                                        : " The same holds for " + more + ".")));
     }
 
     private static List<List<PinnedFile>> withEqualStarts(List<List<PinnedFile>> groups, long bytes, InputFiles input) {
@@ -173,19 +174,30 @@ public final class Copies {
                 .filter(pair -> format.isText()
                         || pair.original().bytes() == pair.copy().bytes())
                 .toList();
+        Map<String, Fault> faults = new LinkedHashMap<>();
         for (Pair pair : alike(startsOf(pairs, _ -> START_BYTES, input), input)) {
+            if (faults.containsKey(pair.original().path())
+                    || faults.containsKey(pair.copy().path())) {
+                continue;
+            }
             List<Starts> whole = startsOf(List.of(pair), _ -> Long.MAX_VALUE, input);
             if (!alike(whole, input).isEmpty() && counts.test(pair.original()) && counts.test(pair.copy())) {
-                boolean equal = whole.getFirst().haveOneLength();
-                throw new ReckonException(
-                        DATA,
-                        pair.copy().path() + " is a copy of " + pair.original().path()
-                                + (equal ? "" : ", but for the last rows of the longer one")
-                                + ", so its rows would count twice. Remove one."
-                                + " If they should, make it a file of its own, with a name that does not contain the other's, and "
-                                + IF_BOTH_COUNT + ".");
+                Starts both = whole.getFirst();
+                boolean equal = both.haveOneLength();
+                String shorter = (both.original().bytes() < both.copy().bytes() ? pair.original() : pair.copy()).path();
+                faults.put(
+                        shorter,
+                        new Fault(
+                                shorter,
+                                pair.copy().path() + " is a copy of "
+                                        + pair.original().path()
+                                        + (equal ? "" : ", but for the last rows of the longer one")
+                                        + ", so its rows would count twice. Remove one."
+                                        + " If they should, make it a file of its own, with a name that does not contain the other's, and "
+                                        + IF_BOTH_COUNT + "."));
             }
         }
+        FaultyFiles.refuse(List.copyOf(faults.values()));
     }
 
     private static Stream<Pair> hardLinks(List<AgreedFile> files, Function<PinnedFile, String> pathOf) {

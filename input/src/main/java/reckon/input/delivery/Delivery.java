@@ -18,6 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
@@ -47,7 +48,8 @@ public final class Delivery {
     public Delivery(InputFiles files, List<ExpectedFile> list) {
         this.files = files;
         this.comparison = new ListedChecksums(files, checksums);
-        for (ExpectedFile file : list) {
+        Predicate<String> excluded = Glob.excludedBy(files.mounts());
+        for (ExpectedFile file : Lists.filter(list, each -> !excluded.test(plain(each.path())))) {
             String path = plain(file.path());
             ExpectedFile other = expected.put(path, file);
             if (other != null && !Objects.equals(other.bytes(), file.bytes())) {
@@ -209,11 +211,11 @@ public final class Delivery {
         requireSizes(mayStillGrow(sources).keySet());
     }
 
-    /** The plain text files of folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
+    /** The plain files of lines or records in folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
     private Map<PinnedFile, Long> mayStillGrow(List<Source> sources) {
         Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
         for (Source source : sources) {
-            if (source.spec().format().isText()) {
+            if (!source.spec().format().isColumnar()) {
                 Map<String, Long> times = PinnedCopies.writtenMillis(source);
                 for (PinnedFile file : source.files()) {
                     long written = times.getOrDefault(file.path(), 0L);

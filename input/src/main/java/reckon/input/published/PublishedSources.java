@@ -117,7 +117,7 @@ public record PublishedSources(String warehouse, InputSite site, Database databa
         declared.keySet().removeAll(integers);
         List<Survey> surveys = Lists.map(surveysOf(spec, named, options), survey -> yieldingTo(declared, survey));
         List<AgreedFile> found = AgreedFile.of(surveys, List.of());
-        AgreedFile.requireReadable(found, surveys, List.of(), _ -> true);
+        AgreedFile.requireReadable(found, surveys, List.of(), _ -> true, _ -> false);
         List<AgreedFile> files = PublishedFile.among(found, named);
         List<AgreedFile> keyed = HivePartitions.deciding(files);
         List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);

@@ -76,7 +76,7 @@ public final class TableSource {
         SourceSpec data = new SourceSpec.TableFiles(List.copyOf(listed.keySet()));
         Survey survey = folder.input().shared().survey(new SurveyRequest(folder.root(), data));
         List<AgreedFile> found = AgreedFile.of(List.of(survey), List.of());
-        AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true);
+        AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true, _ -> false);
         List<AgreedFile> files = new ArrayList<>(withoutRows(listed));
         Set<String> imported = new HashSet<>();
         IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();

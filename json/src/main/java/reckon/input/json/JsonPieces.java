@@ -5,27 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import reckon.columns.Queries;
-import reckon.input.Scratch;
 import reckon.input.format.FileRows;
 import reckon.input.format.NoRows;
 import reckon.input.format.PieceTest;
 import reckon.input.format.Pieces;
 import reckon.input.format.Pin;
+import reckon.input.format.Sampler;
 import reckon.input.format.StoredColumn;
 import reckon.input.lines.RejectRows;
 import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.input.store.Fingerprint;
-import reckon.input.store.Glob;
 import reckon.input.store.OpenFile;
 import reckon.input.text.UsualValues;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Workspace;
+import reckon.plan.Lists;
 import reckon.plan.Split;
 import reckon.plan.Type;
-import reckon.sql.Sql;
 
 /** The pieces of a pinned file. No value can hold a line feed, so it can be cut after any. */
 final class JsonPieces implements Pieces {
@@ -91,20 +89,12 @@ final class JsonPieces implements Pieces {
                 }
             }
         }
-        Scratch.write(spare, sample.toByteArray());
-        List<Integer> positions =
-                IntStream.range(0, pin.layout().fields().size()).boxed().toList();
-        return "read_json(" + Sql.literal(Glob.escape(spare.toString()))
-                + ", format = 'newline_delimited', records = true, hive_partitioning = false, ignore_errors = true, columns = {"
-                + Sql.commas(
-                        positions,
-                        position -> "c" + position + ": "
-                                + Sql.literal(sampledAs(position).sql())) + "})";
-    }
-
-    private Type sampledAs(int position) {
-        Type type = pin.layout().fields().get(position).type();
-        return type.children().isEmpty() ? Type.VARCHAR : type;
+        return Sampler.tableOfJson(
+                sample.toByteArray(),
+                Lists.map(
+                        pin.layout().fields(),
+                        field -> field.type().children().isEmpty() ? Type.VARCHAR : field.type()),
+                spare);
     }
 
     private static void write(Records records, int row, List<Integer> wanted, ByteArrayOutputStream sample) {

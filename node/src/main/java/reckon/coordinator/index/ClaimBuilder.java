@@ -130,6 +130,7 @@ public record ClaimBuilder(
                         "priority",
                         "input",
                         "mounts",
+                        "exclude",
                         "input_on_workers",
                         "expect",
                         "expect_files");

@@ -2,6 +2,7 @@ package reckon.coordinator.planning;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -93,6 +94,35 @@ public final class ClusterPlanning {
     }
 
     public <T> T with(
+            PipelineRequest request,
+            Instant now,
+            PublishedView published,
+            Consumer<Catalog> narrowing,
+            SchedulerHost scheduler,
+            Laps laps,
+            Function<Planning, T> work) {
+        List<Catalog> used = new ArrayList<>();
+        try {
+            return once(request, now, published, narrowing.andThen(used::add), scheduler, laps, work);
+        } catch (ReckonException refusal) {
+            throw used.isEmpty()
+                    ? refusal
+                    : Exclusions.explain(
+                            refusal,
+                            request,
+                            used.getFirst(),
+                            (fewer, onCatalog) -> once(
+                                    fewer,
+                                    now,
+                                    published,
+                                    narrowing.andThen(onCatalog),
+                                    scheduler,
+                                    new Laps(),
+                                    _ -> true));
+        }
+    }
+
+    private <T> T once(
             PipelineRequest request,
             Instant now,
             PublishedView published,

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reckon.plan.Format;
 import reckon.sql.Limits;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
@@ -43,6 +44,7 @@ public final class Restrictions {
             String function = text.callAt(index);
             int line = text.at(index).line();
             if (REFUSED_AS_WRITTEN.matcher(function).matches()
+                    && Format.readBy(function).isEmpty()
                     && !(function.equals("query") && Calls.hasColumnList(text, index))) {
                 throw new Refusal(line, refused(function));
             }
@@ -143,6 +145,6 @@ public final class Restrictions {
 
     private static String refused(String function) {
         return function + " is not supported: a pipeline sees only its variables and the run's input,"
-                + " through read_parquet and read_csv";
+                + " through read_parquet, read_csv, read_json and read_avro";
     }
 }

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -55,8 +57,22 @@ public final class Glob {
     /** If it may match only some paths, those. */
     private final @Nullable NavigableSet<String> only;
 
+    private final Predicate<String> excluded;
+
+    /** Whether a run leaves out the file at a path. */
+    public static Predicate<String> excludedBy(Mounts mounts) {
+        if (mounts.excluded().isEmpty()) {
+            return _ -> false;
+        }
+        // Most name one file, and there may be a thousand.
+        List<Glob> globs = allOf(new SourceSpec.Files(Format.PARQUET, mounts.excluded(), new TreeMap<>()));
+        return path -> globs.stream()
+                .anyMatch(glob ->
+                        path.startsWith(glob.prefix) && glob.files.matcher(path).matches());
+    }
+
     public static List<Glob> allOf(SourceSpec spec, NavigableSet<String> only) {
-        return Lists.map(allOf(spec), glob -> new Glob(glob, glob.start, only));
+        return Lists.map(allOf(spec), glob -> new Glob(glob, glob.start, only, glob.excluded));
     }
 
     public static List<Glob> allOf(SourceSpec spec) {
@@ -65,28 +81,33 @@ public final class Glob {
 
     /** Only its files in this folder, which lies below its {@link #prefix}. */
     public Glob within(String folder) {
-        return new Glob(this, folder + "/", only);
+        return new Glob(this, folder + "/", only, excluded);
     }
 
     /** The same files, by their paths within the place that has them. */
     Glob in(Mounts mounts) {
+        Predicate<String> left = excludedBy(mounts);
         if (!mounts.has(prefix)) {
-            return this;
+            return new Glob(this, start, only, left);
         }
+        String name = mounts.nameOf(prefix);
         String rest = mounts.within(String.join("/", namesOf(text)));
         NavigableSet<String> inside = only == null
                 ? null
-                : new TreeSet<>(below(only, mounts.nameOf(prefix)).stream()
-                        .map(mounts::within)
-                        .toList());
-        return new Glob(new Glob(rest.isEmpty() ? "." : rest, spec), mounts.within(start), inside);
+                : new TreeSet<>(below(only, name).stream().map(mounts::within).toList());
+        return new Glob(
+                new Glob(rest.isEmpty() ? "." : rest, spec),
+                mounts.within(start),
+                inside,
+                path -> left.test(Mounts.pathOf(name, path)));
     }
 
     private static SortedSet<String> below(NavigableSet<String> paths, String folder) {
         return paths.subSet(folder + "/", folder + (char) ('/' + 1));
     }
 
-    private Glob(Glob whole, String start, @Nullable NavigableSet<String> only) {
+    private Glob(Glob whole, String start, @Nullable NavigableSet<String> only, Predicate<String> excluded) {
+        this.excluded = excluded;
         this.start = start;
         this.only = only;
         text = whole.text;
@@ -104,6 +125,7 @@ public final class Glob {
         this.text = text;
         this.spec = spec;
         only = null;
+        excluded = _ -> false;
         List<String> names = namesOf(text);
         int plain = (int) names.stream().takeWhile(name -> !Wildcards.in(name)).count();
         prefix = String.join("/", names.subList(0, plain));
@@ -163,6 +185,7 @@ public final class Glob {
     public boolean matches(String path) {
         return (only == null || only.contains(path))
                 && files.matcher(path).matches()
+                && !excluded.test(path)
                 && !(isForeign(path) && NO_DATA.matcher(path).find());
     }
 
@@ -172,6 +195,7 @@ public final class Glob {
                 && (namesData(path) || hasEndingOf(path))
                 && !isForeign(path)
                 && withUnderscores.matcher(path).matches()
+                && !excluded.test(path)
                 && !matches(path);
     }
 

@@ -88,7 +88,7 @@ public interface Store {
     /** @param root as in {@link Mounts#root} */
     static Store at(String root, boolean published) {
         Mounts mounts = Mounts.of(root);
-        return mounts.places().isEmpty()
+        return mounts.places().isEmpty() && mounts.excluded().isEmpty()
                 ? ofPlace(root, published)
                 : new MountedStore(mounts, name -> ofPlace(mounts.placeOf(name), published));
     }

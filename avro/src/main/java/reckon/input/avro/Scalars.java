@@ -1,0 +1,138 @@
+package reckon.input.avro;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.apache.avro.Schema;
+import org.apache.avro.io.Decoder;
+import reckon.plan.Lists;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+
+/** Reads a value without parts, exactly or not at all. */
+final class Scalars {
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final int THOUSAND = 1000;
+
+    private final Schema schema;
+    private final Type own;
+    private final Values target;
+    private final Kind wanted;
+    private ByteBuffer bytes;
+
+    private Scalars(Schema schema, Values target) {
+        this.schema = schema;
+        this.target = target;
+        own = AvroTypes.ofScalar(schema);
+        wanted = target.type.kind();
+        bytes = ByteBuffer.allocate(schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : 0);
+    }
+
+    /** Empty if it has no way to the target's type. */
+    static Optional<ValueReader> of(Schema schema, Values target) {
+        return new Scalars(schema, target).reader();
+    }
+
+    private Optional<ValueReader> reader() {
+        boolean isSame = own.kind() == wanted;
+        return switch (own.kind()) {
+            case BOOLEAN -> when(isSame, in -> target.add(in.readBoolean() ? 1 : 0));
+            case FLOAT -> when(target.type.isFloatingPoint(), in -> addDouble(in.readFloat()));
+            case DOUBLE -> when(isSame, in -> addDouble(in.readDouble()));
+            case VARCHAR, BLOB ->
+                when(isSame, schema.getType() == Schema.Type.ENUM ? symbols() : in -> target.add(bytes(in)));
+            case INTEGER, BIGINT, DECIMAL -> number();
+            case DATE ->
+                isSame
+                        ? Optional.of(in -> target.add(in.readInt()))
+                        : when(wanted == Kind.TIMESTAMP, in -> addTime(in.readInt(), MICROS_PER_DAY));
+            default -> when(isSame || (own.kind() == Kind.TIMESTAMP_NS && wanted == Kind.TIMESTAMP), time());
+        };
+    }
+
+    private static Optional<ValueReader> when(boolean fits, ValueReader reader) {
+        return fits ? Optional.of(reader) : Optional.empty();
+    }
+
+    private void addDouble(double value) {
+        target.add(Double.doubleToRawLongBits(value));
+    }
+
+    private ByteBuffer bytes(Decoder in) throws IOException {
+        if (schema.getType() == Schema.Type.FIXED) {
+            in.readFixed(bytes.array());
+        } else {
+            bytes = in.readBytes(bytes);
+        }
+        return bytes;
+    }
+
+    private ValueReader symbols() {
+        List<ByteBuffer> symbols = Lists.map(schema.getEnumSymbols(), UTF_8::encode);
+        return in -> target.add(symbols.get(in.readEnum()));
+    }
+
+    private Optional<ValueReader> number() {
+        boolean isDecimal = own.kind() == Kind.DECIMAL;
+        if (wanted == Kind.VARCHAR) {
+            return Optional.of(
+                    in -> target.add(UTF_8.encode(new BigDecimal(unscaled(in), own.scale()).toPlainString())));
+        }
+        if (wanted != Kind.DECIMAL) {
+            return own.kind() == Kind.INTEGER && wanted != Kind.BIGINT
+                    ? when(
+                            wanted == Kind.INTEGER || wanted == Kind.DOUBLE,
+                            wanted == Kind.DOUBLE ? in -> addDouble(in.readInt()) : in -> target.add(in.readInt()))
+                    : when(!isDecimal && wanted == Kind.BIGINT, in -> target.add(in.readLong()));
+        }
+        BigInteger factor = BigInteger.TEN.pow(Math.max(0, target.type.scale() - own.scale()));
+        BigInteger limit = BigInteger.TEN.pow(target.type.width());
+        return when(own.scale() <= target.type.scale(), in -> {
+            BigInteger value = unscaled(in).multiply(factor);
+            if (value.abs().compareTo(limit) >= 0) {
+                throw target.refusal("has the value " + new BigDecimal(value, target.type.scale()).toPlainString()
+                        + ", which does not fit " + target.type);
+            }
+            target.add(value);
+        });
+    }
+
+    private BigInteger unscaled(Decoder in) throws IOException {
+        if (own.kind() != Kind.DECIMAL) {
+            return BigInteger.valueOf(in.readLong());
+        }
+        ByteBuffer digits = bytes(in);
+        return new BigInteger(digits.array(), 0, digits.limit());
+    }
+
+    private ValueReader time() {
+        String name = AvroTypes.logicalName(schema);
+        if (!name.endsWith("nanos") || wanted == Kind.TIMESTAMP_NS) {
+            long factor = name.endsWith("millis") ? THOUSAND : 1;
+            return in -> addTime(in.readLong(), factor);
+        }
+        return in -> {
+            long nanos = in.readLong();
+            if (nanos % THOUSAND != 0) {
+                throw target.refusal(
+                        "has nanoseconds, which " + target.type + " cannot hold. Export it in microseconds");
+            }
+            target.add(nanos / THOUSAND);
+        };
+    }
+
+    private void addTime(long count, long factor) {
+        long ticks = count * factor;
+        if (Math.multiplyHigh(count, factor) != ticks >> (Long.SIZE - 1)
+                || ticks == Long.MIN_VALUE
+                || (wanted == Kind.TIME && (ticks < 0 || ticks > MICROS_PER_DAY))) {
+            throw target.refusal("has the value " + count + ", which is no " + target.type);
+        }
+        target.add(ticks);
+    }
+}
