@@ -107,7 +107,7 @@ final class Scalars {
             return BigInteger.valueOf(in.readLong());
         }
         ByteBuffer digits = bytes(in);
-        return new BigInteger(digits.array(), 0, digits.limit());
+        return new BigInteger(digits.array(), digits.arrayOffset(), digits.limit());
     }
 
     private ValueReader time() {
