@@ -152,6 +152,10 @@ class SpreadWindowTest {
                 CREATE TABLE result AS SELECT k, t, opens, %s AS w FROM marked""".formatted(order, second.formatted(order + ", opens"));
         InProcess.Run run = engine.check(sql, SPREAD);
         assertThat(routings(run)).isEqualTo(1);
+        assertThat(run.planned().plan().edges())
+                .as("the rows wait once for each window's neighbours")
+                .filteredOn(edge -> edge.routing() instanceof Edge.Routing.Forward)
+                .hasSize(second.startsWith("lead") ? 2 : 1);
         assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
         InProcess.Run without = engine.run(sql, SPREAD.switchOff(Rule.CUT_BETWEEN_PEERS));
         assertThat(routings(without)).isEqualTo(2);

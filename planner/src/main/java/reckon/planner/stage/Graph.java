@@ -130,7 +130,7 @@ final class Graph {
     }
 
     /**
-     * Runs the operators of a chain of nodes once more, on other rows with the same columns.
+     * Runs the operators of a chain of nodes once more, on other rows with the same columns. A join keeps its right side.
      *
      * @param share how many these are, for each of the chain's own
      */
@@ -138,7 +138,12 @@ final class Graph {
         Rows rows = input;
         for (Node node : chain) {
             if (node.work() instanceof Node.Work.Operator(Rel operator)) {
-                rows = map(rows, share * node.rows(), part -> operator.mapInputs(_ -> part));
+                rows = map(
+                        rows,
+                        share * node.rows(),
+                        part -> operator instanceof Rel.Join join
+                                ? Joins.over(join, part, join.right())
+                                : operator.mapInputs(_ -> part));
             }
         }
         return rows;

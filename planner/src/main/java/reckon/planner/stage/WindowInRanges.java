@@ -3,6 +3,7 @@ package reckon.planner.stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.Assignment;
@@ -98,10 +99,35 @@ final class WindowInRanges {
                 .rank(
                         input.columns(),
                         new Rows(List.copyOf(sent)),
-                        inRanges(context, sent, range),
+                        sent.size() == 1
+                                ? madeAgain(graph, sent.getFirst()).orElseGet(() -> inRanges(context, sent, range))
+                                : inRanges(context, sent, range),
                         pieces,
                         pieces,
                         what);
+    }
+
+    /**
+     * Rows that have just waited for an earlier window's offsets are still on that edge. They are read from it again and given
+     * those offsets again, and so are not written a second time.
+     */
+    private static Optional<Rows> madeAgain(Graph graph, Node tagged) {
+        List<Node> chain = new ArrayList<>(List.of(tagged));
+        Node held = tagged.inputs().getFirst();
+        while (held.isRowByRow() || addsOffsets(held)) {
+            chain.addFirst(held);
+            Node below = held.inputs().getFirst();
+            if (held.waits() > below.waits()) {
+                return Optional.of(graph.repeat(chain, Rows.of(below), 1));
+            }
+            held = below;
+        }
+        return Optional.empty();
+    }
+
+    private static boolean addsOffsets(Node node) {
+        return node.work() instanceof Node.Work.Operator(Rel.Join _)
+                && WindowPieces.JOINING_BACK.equals(node.purpose().verb());
     }
 
     /** The rows wait unsorted, so that the summaries, which all others wait for, do not wait for the sort. */

@@ -27,6 +27,8 @@ record WindowPieces(
         Column range,
         List<Column> cell,
         UnaryOperator<Rows> shared) {
+    static final String JOINING_BACK = "rank";
+
     /**
      * The given columns, then the window's results.
      *
@@ -134,7 +136,7 @@ record WindowPieces(
                 ? context.smallValues().at(renamed, rows)
                 : context.exchanges().direct(renamed, copies.get(on.indexOf(range)), rows.tasks());
         return graph.inOrderTo(
-                "rank",
+                JOINING_BACK,
                 () -> graph.map(
                         rows, left -> Build.join(Rel.JoinKind.LEFT, left, own.handle(), Build.sameGroup(on, copies))));
     }
