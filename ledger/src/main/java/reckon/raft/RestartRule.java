@@ -69,7 +69,7 @@ final class RestartRule {
             return new Decision.Blocked(tooManyLost(reports));
         }
         Report highest = Collections.max(
-                reports, Report.BY_LOG.thenComparing(one -> one.era().number()));
+                reports, Report.BY_LOG.thenComparingInt(one -> one.era().number()));
         List<Report> strays = reports.stream()
                 .filter(one -> one.era().number() != highest.era().number())
                 .toList();
@@ -168,7 +168,7 @@ final class RestartRule {
         return Collections.max(
                 withoutSuperseded(reports),
                 Report.BY_LOG
-                        .thenComparing(one -> one.era().number())
+                        .thenComparingInt(one -> one.era().number())
                         .thenComparing(Report::lost, Comparator.reverseOrder()));
     }
 

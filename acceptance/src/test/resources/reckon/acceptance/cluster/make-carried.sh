@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Made carried-0.15.0.tar.gz and the samples release-0.15.0 and format-8, which never change:
+# Made carried-0.15.0.tar.gz and the samples release-0.15.0, format-8 and release-0.16.0, which never change:
 # make-carried.sh CHECKOUT, in an empty folder. It leaves the archive, the folder ledger, and cluster/warehouse.
 set -euo pipefail
 reckon=$1/bin/reckon
