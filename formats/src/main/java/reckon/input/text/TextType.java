@@ -41,7 +41,7 @@ public final class TextType {
         this.spelling = spelling;
         this.strictness = strictness;
         point = (byte) spelling.point();
-        doubtsPoint = spelling.doubt().holdsFor(type);
+        doubtsPoint = !hasDate(type) && spelling.doubt().holdsFor(type);
         readsIso = TimeText.readsIso(type, spelling);
         usualDigits = switch (type.kind()) {
             case BIGINT -> 18;

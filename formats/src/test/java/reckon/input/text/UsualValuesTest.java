@@ -8,6 +8,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import reckon.plan.Type;
 
 class UsualValuesTest {
@@ -19,6 +20,14 @@ class UsualValuesTest {
                 assertThat(read).as("%s", day).isEqualTo(day.toEpochDay());
             }
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(PointDoubt.class)
+    void millisecondsAreNoThousands(PointDoubt doubt) {
+        byte[] text = "1970-01-01 00:00:02.386".getBytes(UTF_8);
+        TextType type = TextType.of(Type.of(Type.Kind.TIMESTAMP), Spelling.PLAIN.with(DayOrder.UNKNOWN, doubt), false);
+        assertThat(type.usual(text, 0, text.length)).isEqualTo(2_386_000);
     }
 
     @ParameterizedTest
