@@ -158,7 +158,8 @@ public final class TextType {
             return UNUSUAL;
         }
         if (usualDigits > 0) {
-            return UsualValues.exact(text, start, end, usualDigits, type.scale(), point);
+            long value = UsualValues.exact(text, start, end, usualDigits, type.scale(), point);
+            return value == UNUSUAL && type.kind() == Type.Kind.BIGINT ? UsualValues.longest(text, start, end) : value;
         }
         return switch (type.kind()) {
             case DOUBLE -> UsualValues.floating(text, start, end, point);

@@ -67,6 +67,14 @@ public final class UsualValues {
         return (whole | fraction) < 0 ? UNUSUAL : negative ? -value : value;
     }
 
+    /** A BIGINT of 19 digits, as random ids and counts of nanoseconds are. One that is too large overflows into the sign. */
+    static long longest(byte[] text, int start, int end) {
+        int first = end - MAX_DIGITS - 1;
+        boolean negative = first == start + 1 && text[start] == '-';
+        long value = (first == start || negative) && text[first] != '0' ? digits(text, first, end) : -1;
+        return value < 0 ? UNUSUAL : negative ? -value : value;
+    }
+
     /** Up to 15 digits, both they and the power of ten are exact as doubles, so their quotient is rounded once. */
     static long floating(byte[] text, int start, int end, byte point) {
         int decimals = Math.max(0, end - indexOf(text, start, end, point) - 1);

@@ -53,6 +53,8 @@ class JsonScanTest extends InputFixture {
             DECIMAL(18,8) | 1e-05                             | 0.00001
             BIGINT        | 9007199254740993                  | 9007199254740993
             BIGINT        | -9223372036854775808              | -9223372036854775808
+            BIGINT        | 9223372036854775807               | 9223372036854775807
+            BIGINT        | -1179499004769089588              | -1179499004769089588
             HUGEINT       | null                              | NULL
             INTEGER       | 17.0                              | 17
             DOUBLE        | -Infinity                         | '-inf'
@@ -73,6 +75,8 @@ class JsonScanTest extends InputFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             DECIMAL(18,2)    | 0.30000000000000004         | holds all of its digits
+            BIGINT           | 9223372036854775808         | of type BIGINT
+            BIGINT           | -9999999999999999999        | of type BIGINT
             INTEGER          | 1.5                         | of type INTEGER
             INTEGER          | ""                          | Declare a VARCHAR
             INTEGER          | true                        | of type INTEGER
