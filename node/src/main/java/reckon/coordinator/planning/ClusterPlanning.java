@@ -154,7 +154,8 @@ public final class ClusterPlanning {
                     Planning.with(request, time, catalog, input, published, cluster, laps, planning -> {
                         TableRoom.check(planning.pipeline().sources(), workers);
                         Planning shelved = laps.time("shelf", () -> withStoredRows(planning, request));
-                        return work.apply(measured(vouched(shelved, input, scheduler), now));
+                        Planning sized = request.inputOnWorkers() ? shelved : grown(shelved, workers, scheduler);
+                        return work.apply(measured(vouched(sized, input, scheduler), now));
                     }));
         } finally {
             turn.release();
@@ -244,6 +245,18 @@ public final class ClusterPlanning {
         catalog.readTablesWith(new IcebergTables(earlier));
     }
 
+    /** Workers that were started with the submission join while its input is pinned. */
+    private static Planning grown(Planning planning, List<WorkerInfo> first, SchedulerHost scheduler) {
+        List<WorkerInfo> alive = aliveWorkers(scheduler);
+        return alive.size() <= first.size()
+                ? planning
+                : new Planning(planning.pipeline(), planning.statistics(), planning.options().withCluster(ClusterShape.of(alive)));
+    }
+
+    private static List<WorkerInfo> aliveWorkers(SchedulerHost scheduler) {
+        return scheduler.workers().stream().filter(WorkerView::alive).map(WorkerView::worker).toList();
+    }
+
     /** A machine may have been away before the survey, or have gone during it. */
     private Planning vouched(Planning planning, InputFiles input, SchedulerHost scheduler) {
         KnownMachines known = new KnownMachines(majority, scheduler);
@@ -323,10 +336,7 @@ public final class ClusterPlanning {
     private static List<WorkerInfo> awaitWorkers(SchedulerHost scheduler) {
         long giveUp = System.nanoTime() + WAIT_FOR_WORKERS.toNanos();
         while (System.nanoTime() - giveUp < 0) {
-            List<WorkerInfo> alive = scheduler.workers().stream()
-                    .filter(WorkerView::alive)
-                    .map(WorkerView::worker)
-                    .toList();
+            List<WorkerInfo> alive = aliveWorkers(scheduler);
             if (!alive.isEmpty() && scheduler.hasSettled()) {
                 return alive;
             }
