@@ -35,6 +35,9 @@ import reckon.warehouse.Warehouse;
 
 /** Three coordinators and some workers on loopback, with everything that they keep under one folder. */
 public final class LocalCluster {
+    /** A node that is down refuses at once, so only a busy or hung one takes this long. */
+    private static final Duration PATIENCE_WITH_RUNNING = Duration.ofSeconds(5);
+
     private static final Duration GRACE = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(20);
     private static final int FEW_WORKERS = 16;
@@ -241,7 +244,7 @@ public final class LocalCluster {
         List<String> releases = new ArrayList<>();
         for (Endpoint coordinator : client(Duration.ZERO).endpoints()) {
             try {
-                Endpoint.Response self = coordinator.call("/v1/node", null, Duration.ofSeconds(1));
+                Endpoint.Response self = coordinator.call("/v1/node", null, PATIENCE_WITH_RUNNING);
                 if (self.status() == 200) {
                     releases.add(self.body().path("release").asString(""));
                 }
