@@ -250,11 +250,17 @@ public final class ClusterPlanning {
         List<WorkerInfo> alive = aliveWorkers(scheduler);
         return alive.size() <= first.size()
                 ? planning
-                : new Planning(planning.pipeline(), planning.statistics(), planning.options().withCluster(ClusterShape.of(alive)));
+                : new Planning(
+                        planning.pipeline(),
+                        planning.statistics(),
+                        planning.options().withCluster(ClusterShape.of(alive)));
     }
 
     private static List<WorkerInfo> aliveWorkers(SchedulerHost scheduler) {
-        return scheduler.workers().stream().filter(WorkerView::alive).map(WorkerView::worker).toList();
+        return scheduler.workers().stream()
+                .filter(WorkerView::alive)
+                .map(WorkerView::worker)
+                .toList();
     }
 
     /** A machine may have been away before the survey, or have gone during it. */
