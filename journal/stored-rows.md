@@ -31,9 +31,39 @@ once there are 17. A reader at that moment may miss them, and opens those files 
 
 **A first survey also goes through its facts.** A fact has each column's share of the bytes in 16 bits. Otherwise the second run would have had slightly other estimates than the first.
 
+## What it gains and costs (measured)
+
+This is `settlement.sql` on 100 million events (seed 58017, 902 files) at `171e82ef`, by `bench/store/drive.py`, with the warehouse on the same store. It is half of the usual slow store: 200 MB/s in all,
+and one worker of four slots. **The store and all nodes shared four cores, on a machine of 32 whose load was 41 to 200,** so trust the bytes more than the seconds. The rows ran in turn, three times. All 16 runs had equal tables.
+
+| | Seconds | Of which the scan | MB through the store | The worker's CPU seconds |
+|---|---|---|---|---|
+| 0.15.0 | 40.6, 34.9, 37.8 | 31.2, 29.4, 30.0 | 5,646 to 5,780 | 78, 49, 63 |
+| `--without reuse` | 31.7, 31.4, 34.7 | 25.2, 25.2, 25.3 | 5,142 to 5,150 | 36, 39, 54 |
+| A first run, which stores | 32.5, 33.2, 32.5 | 26.1, 26.1, 25.9 | 5,284 | 42, 48, 41 |
+| The same night again, on warm nodes | 5.3, 5.3, 5.7 | 1.1, 1.3, 1.2 | 230 | 7, 7, 8 |
+| `prepare`, of 99% | 33.6, 30.0, 29.3 | | 5,116 to 5,145 | 56, 43, 41 |
+| Its close, on new nodes | 10.1, 6.6, 7.0 | 2.1, 1.4, 1.6 | 328, 274, 273 | 21, 12, 13 |
+| `prepare` with a list of checksums, once | 57.8 | | 10,575 | 77 |
+| Its close with that list | 8.1 | 1.8 | 332 | 16 |
+
+The step from the first line to the second comes of other changes, so reuse alone is to be read against the second.
+
+- **The close took a fourth to a fifth of the baseline, and missed the sixth.** Its bytes need 1.4 s. Of the 7.0 s, 2.0 were admission on a cold leader, 1.6 the scan, and 3.4 the later stages, the output and the client. Those do not shrink with stored rows.
+- Preparation and close together moved 1.05 to 1.06 times the bytes of one run, where 1.15 is allowed. The rows took 147 MB, or 2.9% of the scan.
+- Storing made the scan 3% longer, which is its upload's share of the store. The whole run's times do not show that through their noise. Only this one share was timed, so the limit of an eighth is a guess:
+  at the limit, on a store that is the bottleneck, it would cost 12% (arithmetic).
+- A list of checksums has `prepare` read each file twice, once to verify and once to scan. One reading could do both.
+- Fetching and unpacking the rows was under a tenth of the worker's Java samples in a close, though each byte is copied three times. So that was left.
+
+`many-nights.sql` and CSV were only counted, in a folder, after 9 late files of 900. The second run fetched 6.5 MB of 183, and 5.0 MB of 360.
+
+**With 85,417 tiny files,** all prepared, a second pass of `prepare` made 199 GETs in place of 171,540. A new leader admitted the close in 17.3 s, and then in 12.6 and 10.2 s, at a load of 57.
+Looking for the rows took 2 to 3.6 s of that, mostly for hashing a name for each file. The encoding has since been shortened, which was not timed here.
+
 ## What is left as it was
 
-- Admission still takes its sample from eight files. That overlaps binding, and was waited for 4 to 23 ms of a 10 s admission. Its places move with every late file, so stored samples would miss at the close.
+- Admission still takes its sample from eight files. That overlaps binding, and was mostly waited for under 0.1 s, once for 0.8 s. Its places move with every late file, so stored samples would miss at the close.
 - CSV's verdict on a line that may be a total or a note depends on the rows that pass around it, and so on the filter and the split. Stored rows keep the verdict of the scan that stored them. Refusing to store
   such files would have shut out every file with a trailer.
 - Stored rows move splits, so the last bits of a statistic over a window's frame can differ, as between any two plans.

@@ -21,7 +21,7 @@ import reckon.work.Shelf;
 
 /** One scan of one task: the stored rows of its splits, and then the files that have none, whose rows it stores if that is cheap. */
 final class TaskScan implements BatchStream {
-    /** Rows of an eighth of the bytes cost about a twentieth of the scan: see journal/stored-rows.md. */
+    /** Storing rows lengthens a scan by up to their share of its bytes: see journal/stored-rows.md. */
     private static final int LEAST_SAVING = 8;
 
     private final Task task;
