@@ -119,6 +119,7 @@ class ReviserTest {
         assertThat(surprises.in(quick, 16).text()).isEqualTo("the slots have grown from 4 to 16");
         assertThat(surprises.in(slow, 16).text()).endsWith("tasks take 50 times their estimate");
         assertThat(surprises.in(slow, 16).isEmpty()).isTrue();
+        assertThat(surprises.in(slow, 17).isEmpty()).isFalse();
     }
 
     @Test

@@ -81,8 +81,9 @@ public final class Surprises {
                 causes.add(stage(id) + " made millions of rows within one task");
             }
         }
-        // A plan that was too short to change may turn out to be long.
-        boolean isSlower = made.slowness() >= TOO_MANY * slowness && slotsNow >= 2 * plannedSlots;
+        // A plan that was too short to change may turn out to be long, and then each further worker may tip the scales.
+        boolean isSlower =
+                made.slowness() >= TOO_MANY * (slotsNow > slots ? 1 : slowness) && slotsNow >= 2 * plannedSlots;
         if (slotsNow >= 2 * slots || isSlower) {
             slowness = made.slowness();
             causes.add("the slots have grown from " + (isSlower ? plannedSlots : slots) + " to " + slotsNow
