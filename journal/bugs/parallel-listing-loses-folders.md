@@ -10,4 +10,4 @@
 
 **Test.** `BucketInputTest.aLongListingHasEveryFolderWhoseNameExtendsAnothers`, on a real MinIO. The deleted test used a model of a store, which had no such fault.
 
-**Cost.** One prefix takes a request for each 1,000 files, one after another, where up to 16 ran at once.
+**Cost.** One prefix takes a request for each 1,000 files, one after another, where up to 16 ran at once. Since 0.17.0 it is [cut into prefixes](../reading-a-bucket.md#the-listing).
