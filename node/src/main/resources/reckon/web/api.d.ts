@@ -51,6 +51,7 @@ export interface RunRecord extends Run {
   covers?: string[];
   input?: string;
   mounts?: Record<string, string>;
+  exclude?: string[];
   inputs?: { path: string; size: number; version: string }[];
   not_recorded: string[];
 }
