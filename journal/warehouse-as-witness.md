@@ -78,5 +78,30 @@ It could give up its log and still vote. That is more rules for one storm in 7,0
 
 `RescuedNightsTest` runs whole nights on the real ledger, commit and scheduler, and drops entries that are not yet safe while their leader still reaches the workers and the warehouse.
 
+It passed 1,500 seeds before it was made to fail runs too, and runs 150 in each build.
+
+Mutants were made by hand, one line each, and run on up to 10,000 seeds of the first simulator or 600 of the second.
+
+| Mutant | Caught by |
+|---|---|
+| No comparison with the watermarks; only of terms; only of indexes | A leader answers without a confirmed entry |
+| No round after the watermark's write; safe without all members; any watermark will do; a sweep deletes the latest | The same |
+| A pact for any life; more heirs than a majority; an heir of another era; an era without its claim; an old log is kept under the new leader | A member has applied an entry that its leader lacks |
+| Heirs that have not gone behind their gates; mixed eras without the witness | The majority does not go on |
+| A commit is entered before it is safe | The logbook has a commit that the ledger has lost |
+| Executions keep their numbers; or only take their next turn | Wrong rows; an execution with two plans |
+| An empty disk is an heir | Not caught. It is then the one bad disk that the promise allows, so the watermark suffices. `RescueDoubtsTest` pins the refusal. |
+| A failure is recorded, or files are deleted, before that is safe | Not caught, since those nights seldom had a failure. Each night now fails a run, and these two have not been tried since. |
+
 Neither simulator has a replacement of members, a second ledger or the forced recovery. `RescueDoubtsTest` has their doubts, and `RescueTest` runs four cases on Ratis.
 
+On real processes, a night of 53 tasks ran on four workers with its warehouse on MinIO. At 89% one coordinator was killed for good, and a second was restarted. Each figure is one run, on four cores
+of a machine with a load of about 150, and every row was compared with DuckDB's.
+
+| Gone | Status answers after | Published after, for a calm 78 s | Processor time redone |
+|---|---|---|---|
+| A follower | 33.5 s | 108 s | 7% |
+| The leader | 33.9 s | 112 s | 7% |
+
+The little that is redone is the checkpoints' doing. `UnattendedRecoveryTest` does the same with a leader that is only paused, and checks tokens and the clients' record. What the wait for safety costs a small run was not timed alone. By count it is no request
+while all members keep up, and otherwise one read, one write and one round before the admission's answer, and again before the commit's entry.

@@ -1,0 +1,57 @@
+# Runs share rounds, and a run is judged without the history of others
+
+An independent tester (a model) gave 200 tenants one small run each, all at once, day after day. Release 0.15.0 published about 400 a minute. Its one judging thread took
+2.4 s for day 1 and 12.9 s for day 9. Each command waited for its own round, and the leader planned four runs at a time.
+
+## One entry for many commands
+
+[Running ahead](ledger-logs-decisions.md) was rejected, since one lost entry would void all after it. So the commands that arrive during a round share the next one. They are
+judged in order on one copy of the book, and their changes form one decision, which counts for all or for none. Each has its own verdict.
+
+Each command with changes still takes a number of its own, and the decision says how many it has taken. With one number, two runs that were admitted in one millisecond would have had one id.
+
+A command that throws, cannot be stored or is large must fail alone. Storing and reading back each command's changes would double that cost for all. So a round that fails, or exceeds
+one entry, is halved until the culprit is alone. Empty commands, which every read of a run sends, share entries too. Two tests had used hundreds of them to fill the log, and now append such entries directly.
+
+## History
+
+The tester's reading was that `Gaps.before` visits every other run. That was one cause of four.
+
+| Cause | Now |
+|---|---|
+| The book carried its answers forward only for the run that was admitted last. In a burst runs commit in any order, so almost every commit rebuilt all indexes, at runs times indexes. | A run is added at any place, or moves on to a later state, and the answers are kept. |
+| The book's map was quick to copy only while its latest 64 entries changed. A burst has 200. | Persistent maps from PCollections, in place of our own `LayeredMap` |
+| `Gaps.before`, an index's history and the runs of a series were filters over all runs. | They start from the index's own entries, or from the distinct *looks* of runs: their tables, series and indexes. |
+| While any run was committed and not visible, each plan built the visible runs and their indexes anew. | The book keeps the visible runs too. |
+
+An index from each name to its runs was weighed against the looks. A run can draw from thousands of series, which would be millions of entries after some years. With looks, a judgement
+visits each other tenant once, and not its nights. A tenant whose series has the day in its name has a look for each day, though. A correction, a void or an amendment still rebuilds its project's
+answers once, and a pipeline that reads `published/` still matches its paths against all runs of its project.
+
+`LongHistoryBookTest` compares every answer, after each of 2,000 random changes, with that of a book which works it out anew.
+
+## Figures
+
+All are measured, once, on four shared cores: three for the coordinators and one for a worker. The machine's load fell from 200 to 45 meanwhile, so trust the processor times. Each day has 200 runs
+outside projects, and all 6,001 had the right rows and numbers.
+
+| Day | Judging thread, s | Leader, s | Its binders, s | Runs a minute |
+|---|---|---|---|---|
+| 1 | 2.6 | 70 | 43 | 232 |
+| 2 | 2.5 | 48 | 18 | 388 |
+| 9 | 2.4 | 33 | 14 | 528 |
+| 20 | 2.6 | 27 | 13 | 723 |
+| 29 | 2.1 | 24 | 10 | 890 |
+| 30 | 1.7 | 19 | 9 | 1,063 |
+
+Judging no longer grows: its worst day took 2.9 s. The rest falls because the JVMs compile and the load fell, which could hide a small growth. The old release was not run again beside this,
+and the changes were not timed one by one.
+
+**The target of 1,200 runs a minute is missed.** I had guessed that rounds and history were the limit, but judging takes about a tenth of the leader's time at most. A run costs 95 to 130 ms in the leader
+and 45 to 65 ms in a binder, late in the series. By arithmetic, 1,200 a minute on two cores allows 100 ms for both and for the followers. In a profile of day 3 the leader's 43 s went to compiling (8), threads that live for one
+request, mostly planning (about 11), the API (4), the warehouse (3), judging (2.4) and the scheduler (2). No method stood out.
+
+So planning more runs at once gains nothing on few cores, and starts more binders that must each compile. The leader now plans one for each core, at least four, and at most one for each 512 MiB of its heap, which makes eight.
+That has not been timed on a larger machine.
+
+What is left to try is a binder that keeps the plan of a repeated text, one entry of the logbook for the numbers of many runs, and receipts that name only their own series. Today each holds those of all tenants outside projects.
