@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Witness.Trace;
 import reckon.plan.Json;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TableOutline;
@@ -85,7 +87,9 @@ class FormerLogTest {
                 "0.13.0",
                 "0.14.0",
                 "0.15.0",
-                "format-8"
+                "format-8",
+                "0.16.0",
+                "format-9"
             })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
@@ -295,6 +299,33 @@ class FormerLogTest {
                 .isSorted();
     }
 
+    @Test
+    void theProjectsSharedRoundsAndEraOfFormat9AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("format-9");
+        assertThat(entries).anyMatch(entry -> {
+            byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+            return Replica.FORMAT
+                            .unpack(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length), Decision.class, "It")
+                            .further()
+                    > 0;
+        });
+        for (Log log : List.of(fromSnapshot("format-9", entries), replay(entries))) {
+            LedgerView view = new Replica(log.replica.snapshot()).view();
+            assertThat(view.projects()).extracting(Project::name).containsExactly("early", "late");
+            assertThat(view.tokens())
+                    .extracting(token -> token.project() + " " + token.role())
+                    .containsExactly("early ANALYST", "late ANALYST");
+            assertThat(view.published("late").all())
+                    .extracting(Run::key)
+                    .containsExactly("late/night-1", "late/night-2");
+            assertThat(view.published("early").indexes().isBegun("spare")).isTrue();
+            assertThat(view.trials()).hasSize(2);
+            assertThat(view.era()).isOne();
+            assertThat(view.execution(idOf("format-9", "open")).orElseThrow().number())
+                    .isEqualTo(1_000_000);
+        }
+    }
+
     private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {
         Replica late = new Replica(Files.readAllBytes(folderOf(release).resolve("snapshot")));
         entries.stream().filter(entry -> entry.getIndex() > SNAPSHOT_INDEX).forEach(entry -> apply(late, entry));
@@ -463,18 +494,22 @@ class FormerLogTest {
     private static List<LogEntryProto> entriesOf(String release) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         try (Stream<Path> files = Files.list(folderOf(release))) {
-            Path segment = files.filter(file -> file.getFileName().toString().startsWith("log_"))
-                    .findFirst()
-                    .orElseThrow();
-            LogSegment.readSegmentFile(
-                    segment.toFile(),
-                    LogSegmentPath.matchLogSegment(segment).getStartEnd(),
-                    SizeInBytes.valueOf("2MB"),
-                    CorruptionPolicy.EXCEPTION,
-                    null,
-                    entries::add);
+            for (Path segment : files.filter(
+                            file -> file.getFileName().toString().startsWith("log_"))
+                    .toList()) {
+                LogSegment.readSegmentFile(
+                        segment.toFile(),
+                        LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                        SizeInBytes.valueOf("2MB"),
+                        CorruptionPolicy.EXCEPTION,
+                        null,
+                        entries::add);
+            }
         }
-        return entries.stream().filter(LogEntryProto::hasStateMachineLogEntry).toList();
+        return entries.stream()
+                .filter(LogEntryProto::hasStateMachineLogEntry)
+                .sorted(Comparator.comparingLong(LogEntryProto::getIndex))
+                .toList();
     }
 
     private static FormerCommand commandOf(LogEntryProto entry) {

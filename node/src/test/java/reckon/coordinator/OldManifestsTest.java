@@ -31,7 +31,9 @@ class OldManifestsTest {
                 "release-0.12.0/warehouse",
                 "release-0.13.0/warehouse",
                 "release-0.14.0/warehouse",
-                "release-0.15.0/warehouse"
+                "release-0.15.0/warehouse",
+                "release-0.16.0/warehouse",
+                "format-5-projects/warehouse"
             })
     void aSoundWarehouseIsRecovered(String stored) throws Exception {
         try (Keeper rebuilt = Keeper.founding(root.resolve("ledger"), copyOf(stored))) {

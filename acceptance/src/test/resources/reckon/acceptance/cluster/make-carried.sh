@@ -55,8 +55,8 @@ rm -rf cluster/credentials cluster/logs cluster/pids cluster/nodes/worker-1
 tar -czf carried.tar.gz --format=posix --owner=0 --group=0 --numeric-owner cluster input ./*.sql status.json
 member=cluster/nodes/coordinator-1/ledger
 mkdir ledger
-cp "$member/member.json" "$member"/log/*/current/log_inprogress_0 ledger
-perl -0777 -pi -e 's/(?<!\0)\0{8}\K\0+\z//' ledger/log_inprogress_0 # Ratis fills the rest of a megabyte with zeros.
+cp "$member/member.json" "$member"/log/*/current/log_inprogress_* ledger
+perl -0777 -pi -e 's/(?<!\0)\0{8}\K\0+\z//' ledger/log_inprogress_* # Ratis fills the rest of a megabyte with zeros.
 cp "$member"/log/*/sm/snapshot.*_511 ledger/snapshot
 jq '{series, runs: [.runs[] | {key, id: .run_id, state, entries: .log_entries, retired, numbers: [], error: (.error // "")}]}' \
   status.json >ledger/told.json

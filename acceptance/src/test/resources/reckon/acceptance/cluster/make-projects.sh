@@ -5,6 +5,7 @@ set -euo pipefail
 reckon=$1/bin/reckon
 addresses=127.0.0.1:11751,127.0.0.1:11754,127.0.0.1:11757
 members=c1=127.0.0.1:11751,c2=127.0.0.1:11754,c3=127.0.0.1:11757
+export XDG_DATA_HOME=$PWD/client # A new cluster starts its numbers at 1.
 declare -A pids
 call() { "$reckon" "$@" --cluster "$addresses" --credentials credentials; }
 start() {
@@ -53,7 +54,7 @@ for id in c1 c2 c3; do start "$id"; done
 "$reckon" worker --coordinators "$addresses" --listen 127.0.0.1:11760 --dir worker --credentials credentials \
   --slots 1 --memory 600m --input-root "$PWD/input" >worker.log 2>&1 &
 pids[worker]=$!
-await '.workers[0].alive'
+await 'any(.nodes[]; .role == "worker" and .alive)'
 
 tenant early
 # Enough entries for a snapshot.
