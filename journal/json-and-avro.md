@@ -1,0 +1,75 @@
+# JSON lines and Avro
+
+Depots send what Kafka's sinks write. Both formats were refused, so a night had to be converted outside the cluster, which at its size needs Spark.
+[The manual](../docs/json-and-avro.md) says what they do now.
+
+## Who parses JSON
+
+| Option | For | Against |
+|---|---|---|
+| DuckDB's `read_json` in each task | Little code | Its casts round, it keeps no digits of a number with a fraction that we could check, and it is no second opinion for the reference run |
+| Jackson's streaming parser | A kept library | A call for each token, and it cannot go on after a bad line. Not timed. |
+| A scanner of our own (chosen) | Values convert in place through CSV's `TextType`, so both formats have one set of rules | 200 lines of grammar to get right |
+
+Only the last was built. A line feed can stand in no JSON value, so it bounds every loop, and a file can be cut after any. That holds with rejects too, unlike in CSV.
+`Members` compares the key that came next the last time, and one other, which covers writers that leave NULLs out.
+A nested value is scanned again by its own converter. Jackson undoes escapes.
+
+The grammar is held against Jackson on 30,000 lines with random damage: both reject the same ones.
+
+## Measured
+
+Six million lines of eight keys, 1.2 GB in four cached files. One worker of four slots, and DuckDB 2.0.1 with four threads, on the same four cores, in turn.
+The machine's load was 40 to 60 on other work, so processor seconds say more than wall times. Each figure is a run after a first one, and the counts and sums of the last runs were equal.
+"Few" reads four columns and keeps 5% of the rows; "all" aggregates all eight.
+
+| Processor seconds | Few | All |
+|---|---|---|
+| First version | 12.7, 10.6, 13.2 | 12.0, 12.4, 9.6 |
+| DuckDB beside it | 5.6, 4.7, 6.3 | 6.2, 5.6, 5.7 |
+| With 19 digits on the fast path | 4.0, 3.5, 4.2 | 4.4, 3.9, 3.8 |
+| DuckDB beside it | 5.1, 5.6, 6.7 | 4.9, 7.0, 7.5 |
+
+Reckon's are the worker's alone. The runs took 1.3 to 1.7 s from submission to publication, and 1.9 to 2.6 s with the client's start. DuckDB's queries took 1.3 to 2.1 s.
+A new worker's first run took 6.8 processor seconds and 3.2 s, without the cache of compiled code.
+
+The first version was twice as slow as DuckDB, and the scanner was not the cause. A profile showed regular expressions and `BigDecimal`:
+the fast path took integers of up to 18 digits, and most random ids have 19. CSV had the same fault.
+
+Still on that slow path, and not timed: a `DOUBLE` of over 15 digits, a `UUID`, and a `TIMESTAMPTZ` without an offset. Avro's scan is not timed either.
+
+## Rules that were in doubt
+
+- **A missing key is NULL.** Failing would catch a renamed key, but Spark leaves NULLs out. Refusing a column that no file's start shows would fail
+  a night at random on a rare key. What remains is a refusal of a file whose start has no declared key at all, which catches an envelope and an error in JSON.
+- **Keys match in any case,** as columns do in the other formats. DuckDB would give NULLs without a word.
+- **Every declared column is checked in every line.** That costs conversions which a filter would spare, but whether a line is bad then depends on the file alone.
+- **`1E+3` is 1000.** CSV refuses it as a spreadsheet's damage. In JSON it is how Java writes a decimal.
+- **A plain `.json` is no data by its name.** Otherwise a listed `manifest.json` would have begun to refuse nights.
+
+## The reference run
+
+It gets a second reading: Jackson rewrites each line with all values as strings, and DuckDB casts those. Reckon's reader runs first, so that both refuse the same files.
+With rejects or date formats, or a spelling that the two do not know, the reference keeps Reckon's rows. Our DuckDB has no Avro, so there it always does.
+
+## Avro
+
+Avro's library finds and unpacks the blocks. A `DatumReader` of ours decodes each value straight into a column, in the type that holds all files.
+
+- The library's `hasNext` answers false at a block that is cut short, and at an empty one. A plain loop would lose the rest of the file without a word.
+  So a file must end in its marker, and a scan ends only past its range.
+- Kafka Connect declares 64 digits for a decimal by default. Refusing over 38 would refuse its usual files, so each value is checked.
+- Dates before 1582 in Spark's legacy calendar are not looked for, as they are in Parquet.
+
+## Checks against other writers
+
+50,000 random rows of eleven columns, with structs, lists, maps, decimals of 27 digits and three zones, were written by fastavro 1.12.1 in four codecs,
+and by Python's `json` in five styles. A cluster's tables and the reference's equalled pyarrow's file of the same rows. Snappy and zstandard are tested only on files of Avro's Java writer.
+
+A small file was also saved in about 25 other ways, and none was misread. Other line ends, key orders, exponents, quoted numbers and dates with dots gave the same rows.
+An array, a comment, a code fence, a trailing comma, carriage returns alone, `NaN` as a decimal and dates such as `13/02/2027` gave no table.
+
+## Wrong guesses
+
+- The reader's own tests passed while the binder still refused `read_json` by name. Only a cluster showed it.
+- Samples came back as NULLs. Their lines began with an empty key, and DuckDB then took each whole line for the one column.
