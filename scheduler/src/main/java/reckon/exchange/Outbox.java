@@ -68,16 +68,12 @@ final class Outbox {
     private final RunContext run;
     private final Map<String, Link> links = new LinkedHashMap<>();
     private final Deque<Link> turns = new ArrayDeque<>();
-    /** The bounds on what is under way are for a worker of two slots, and grow with them. */
-    private final int scale;
-
     private long lastSequence;
     private long flightBytes;
     private long quietBytes;
 
     Outbox(RunContext run) {
         this.run = run;
-        this.scale = Math.ceilDiv(run.session.worker.slots(), 2);
         // A worker that restarts at the same address must not take the acks of its last life for its own.
         this.lastSequence = run.session.id() << 32;
     }
@@ -99,7 +95,7 @@ final class Outbox {
     }
 
     void flush() {
-        while (!turns.isEmpty() && flightBytes - Math.min(quietBytes, scale * QUIET_BYTES) < scale * WINDOW_BYTES) {
+        while (!turns.isEmpty() && flightBytes - Math.min(quietBytes, QUIET_BYTES) < WINDOW_BYTES) {
             Link link = turns.remove();
             link.inTurn = false;
             if (canSend(link)) {
@@ -111,7 +107,7 @@ final class Outbox {
 
     /** Only a full message is followed before its ack, so the busier the receiver is, the more a message carries. */
     private boolean canSend(Link link) {
-        boolean hasRoom = link.flights.isEmpty() || (link.flights.size() < scale * MESSAGES_A_LINK && link.streaming);
+        boolean hasRoom = link.flights.isEmpty() || (link.flights.size() < MESSAGES_A_LINK && link.streaming);
         return hasRoom && !link.queue.isEmpty() && link.resumeMillis <= run.now();
     }
 
