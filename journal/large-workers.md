@@ -44,4 +44,5 @@ Workers and coordinators now compile `com.sun.crypto.provider` at once. Before, 
 ## What is left
 
 - A heap of 32 GB or more has no compressed pointers, so it cannot use the start-up cache.
-- Send windows, spill threads and a task's share of memory do not follow the slots yet.
+- Spill threads and a task's share of memory do not follow the slots yet. A larger send window [gained nothing](where-the-time-goes.md#what-we-tried-there-and-what-failed).
+- On fresh memory and a busy host, G1 still paused for up to 0.86 s.
