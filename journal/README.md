@@ -29,6 +29,9 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [What a table's types become in its files, and what else SQL lost in silence](published-types.md)
 - [The check for gaps judges the data](gaps-judged-by-data.md)
 - [Reporting every failing check](all-failing-checks.md)
+- [The wrong answers that 0.16.0 left](the-last-wrong-answers.md)
+- [Named checks, warnings and stored timelines](named-checks.md)
+- [A query is a trial](queries.md)
 
 ## Planning
 
@@ -66,6 +69,11 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Reading CSV](csv-reader.md)
 - [A pipeline that bills declares its CSV columns](declared-csv-columns.md)
 - [Reading Iceberg tables](iceberg-scan.md)
+- [Reading a bucket](reading-a-bucket.md)
+- [JSON lines and Avro](json-and-avro.md)
+- [Leaving files out](leaving-files-out.md)
+- [Stored rows and facts, as built](stored-rows.md)
+- [Preparing](preparing.md)
 
 ## Scans and operators
 
@@ -83,6 +91,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [A dedup on 15,000 short pages](short-pages.md)
 - [Fold on arrival](fold-on-arrival.md)
 - [Storing a task's files](storing-files.md)
+- [Wide rows, and five slow plans](wide-rows.md)
 
 ## The exchange and recovery
 
@@ -105,6 +114,8 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [The leader and a slow, paused or lost store machine](leader-and-a-slow-store.md)
 - [A run waits until its deadline](waiting.md)
 - [One patience under any leader](one-patience.md)
+- [Writing a large edge once](write-once.md)
+- [Checkpoints](checkpoints.md)
 
 ## Admission
 
@@ -133,6 +144,9 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Idle workers check every byte, and `output` goes by versions](checking-published-bytes.md)
 - [The Iceberg catalog: where its snapshots are kept](iceberg-catalog.md)
 - [What the ledger cannot mend, and why](limits-of-the-ledger.md)
+- [The warehouse as a witness](warehouse-as-witness.md)
+- [Shared rounds](shared-rounds.md)
+- [Projects](projects.md)
 
 ## Billing once
 
@@ -151,6 +165,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 
 - [Extracting PostgreSQL tables](extract.md)
 - [Delivering a run](deliver.md)
+- [Partitioned output, which is not built](partitioned-output.md)
 
 ## Starting quickly
 
@@ -161,6 +176,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [The fixed cost of a run](fixed-cost.md)
 - [One core of 500](one-core.md)
 - [Four workers on one core, and the network's thread](four-workers-a-core.md)
+- [The collector and the start of a large worker](large-workers.md)
 
 ## Testing
 
@@ -190,6 +206,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Twenty reports that nothing was tuned for](star-reports.md)
 - [Making ordinary reports quick](tuning-reports.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
+- [Where the time goes, from a bucket](where-the-time-goes.md)
 
 ## Checks of releases
 

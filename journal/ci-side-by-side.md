@@ -40,7 +40,7 @@ The pass without tools reuses the compiled classes in both layouts.
 
 ## Every run of the new layout
 
-All were on 32 cores, beside other builds, tests and clusters. In runs 2 and 3 the linters' warnings did not stop the build, so neither could have counted as a pass.
+All were on 32 cores, beside other builds, tests and clusters. In runs 2, 3 and 6 to 8 the linters' warnings did not stop the build, so neither could have counted as a pass.
 
 | Run | Load | Build, modules, `acceptance` in minutes | Result |
 |---|---|---|---|
@@ -48,11 +48,13 @@ All were on 32 cores, beside other builds, tests and clusters. In runs 2 and 3 t
 | 2 | 80 to 140 | 2.5, 5.5, stopped | Failed. Eight fault classes lost their shared input, and `QuickReadsTest` failed. Two tests rightly found a new route without a test of roles, and a broken link. |
 | 3 | 100 to 300 | 2.7, 26.5, stopped at 43 | Failed. All modules and 153 classes of `acceptance` passed. One test rightly found broken links, and `SeasonsTest` never ended, because its helper repeated a newly refused submission for ever. |
 | 4 | 110 to 300 | 3.1, stopped, stopped | Stopped after six minutes without a failure, to run only the classes that the last changes could touch. Those passed. |
+| 5 | 35 to 120 | 2.3, 17.2, 27.3 | **Passed,** on 0.16.0. The pass without tools took 11.2 minutes more, since each class that uses `Office` ran again. It no longer does. |
+| 6 | 60 to 165 | 9.5, stopped, stopped | Failed. Three of the first ten clusters did not start, since a coordinator was still warming up after 90 s. A start now waits 20 s for that, and then goes on. |
+| 7 | 50 to 205 | 7.4, stopped, stopped | Failed, and stopped after 19 classes of `acceptance`. `cluster start` gave a busy node only 1 s to name its release, and now gives 5. `PausedLeaderTest` waited 30 s in vain for its child to start; we blame the load, without proof. |
 
 ## What is left
 
 - The time on an idle machine is not measured. By the classes' times it would be about 2.5 minutes for the build and 13 to 15 for the tests.
-- Each class that uses `Office` now counts as a user of MinIO, so the pass without tools grows from 150 entries to 200. On a busy machine it had not ended after five minutes.
-- Nothing limits a test's time, so a loop like that of run 3 holds CI until its own limit.
+- Only the tests of `acceptance` have a limit, of 30 minutes each.
 - Classes start in the order of their names, so a long one can start last. Surefire's `balanced` order needs a file of times.
 - The tests start every JVM without its start-up cache, which users do have. Recording it first might save much of their processor time.

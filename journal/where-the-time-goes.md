@@ -15,7 +15,7 @@ The store was MinIO on 112 machines of 2 cores, in sets of eight with one parity
 The machines were AMD EPYC, and far from equal. Their hosts took 1 to 50% of a worker's time, and three or four workers were two to four times slower than the rest. Traffic went through tunnels on the machines' own cores.
 Each run had new workers and a leader that stayed up. Page caches were not emptied: the store's memory holds under half of the night, but may have held stored rows. 0.15.0 was not run.
 
-AUDIT
+The audit found all five runs right, each with 1,302,690,412 invoice lines.
 
 | Run | From the workers' start, s | From submission | Fetched, GB | The limit, s | Times the limit |
 |---|---|---|---|---|---|
@@ -80,5 +80,5 @@ So an earlier cluster's 180 MB/s a machine was not the links' limit. It fits a s
 
 ## What wasted machines
 
-The small cluster cost 20 core-hours, and the large one COST. Most of the store had generated its share after 11 minutes, but the slowest would have needed 24, so workers wrote four shares again.
+The small cluster cost 20 core-hours, and the large one 302. Four fifths of the store had generated their shares after 11 minutes, but the slowest would have needed about 24, so workers wrote four shares again.
 The audit's `expect` failed at first, when one small write timed out beside the upload, and we noticed only at the check. It kept what it had sent. Next time, let it end before the upload begins, and read its exit code.
