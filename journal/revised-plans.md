@@ -105,3 +105,21 @@ The right passes of TPC-H ran under a profiler, which flatters those ratios a li
 - Nothing was tried on more than 8 slots of real workers. More tasks for returning workers, and spreading a hot key, are tested only in the planner. The whole plan is logged again, with all pinned files.
 - If the leader is lost between the entry and the inheritance, the new plan starts from its input.
 - The counts behind `explain --analyze` are only in the leader's memory, and its timeline lacks the attempts that a revision dropped.
+
+## New slots, and tasks that are slower than planned
+
+A cluster that grew from 2 to 12 workers used six of them, and twice logged "Found no better plan". Its tasks took 4.7 s and were estimated at 88 ms, so no change seemed worth its tenth of a second.
+Now the leader measures how many times their estimate the tasks take, running ones included. It counts only stages whose tasks take a second, and only when the slots have grown,
+since the first tasks of a new process are slow too.
+
+| Try | Outcome |
+|---|---|
+| Multiply both plans' times | 2 million rows still got at most 16 tasks, against 12 before. |
+| Also size by it, as if there were so many more rows | 48 tasks, but 5.5 s against 6.3 s: the fixed costs of tasks and stages had been multiplied too. |
+| Multiply only the work on rows | The plan is revised, in the planner's test. |
+
+On real workers, which shared four cores, it revised one night of five. From 1 to 11 slots the stages went from 3 tasks to 33, with right rows. From 1 to 4, from 2 to 8 late in the run, and twice from 1 to 6, it found no better plan.
+The likely cause is that smaller partitions make the planner spread windows in ranges, and the added stages are charged the same slowness, though the costly expression is not in them. A pace for each operator would mend that.
+Whether the revised night was quicker could not be told on four cores.
+
+A new plan changes every edge, so it drops all finished tasks, and late growth does not pay. Costly rows on a cluster that does not grow keep their few tasks.

@@ -1,6 +1,6 @@
 # Stored work: one shelf for preparing, reuse and resuming
 
-This is the design from before any of it was built. [Stored rows and facts](stored-rows.md) and [preparing](preparing.md) say where building went another way. Only the table of encodings was **measured** for it. Sums are marked as **arithmetic**. All that it says of today's code was only **read**.
+This is the design from before any of it was built. [Stored rows and facts](stored-rows.md), [preparing](preparing.md) and [checkpoints](checkpoints.md) say where building went another way. Only the table of encodings was **measured** for it. Sums are marked as **arithmetic**. All that it says of today's code was only **read**.
 
 ## The problem and the rule
 
