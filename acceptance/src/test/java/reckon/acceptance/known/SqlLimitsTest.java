@@ -44,7 +44,7 @@ class SqlLimitsTest {
             FROM t JOIN (SELECT '3' AS k) USING (k) LIMIT 100 PERCENT                                  | without a cast
             SELECT bitstring_agg(k)::VARCHAR FROM t                                                    | needs its bounds
             SELECT i FROM t ORDER BY MAP {1: to_hours(i)} LIMIT 1                                      | intervals in a MAP
-            SELECT a.i FROM t a, t b WHERE a.i = b.i AND b.i > 0 AND a.code::INTEGER + b.k > 0 AND b.code <> 'none' AND a.code::INTEGER = b.k | convert
+            SELECT a.i FROM t a, t b WHERE a.i = b.i AND b.i > 0 AND a.code::INTEGER + b.k > 0 AND b.code <> 'none' AND a.code::INTEGER = b.k UNION ALL SELECT i FROM t | convert
             """)
     void validSqlRuns(String query, String cause) {
         String sql = START + "CREATE VIEW numbered AS SELECT next_number('A', i + 1) AS n FROM t;\n"
