@@ -110,8 +110,7 @@ public final class PublishedRuns {
             found = found.with(run, places.applyAsLong(run));
         }
         byKey = found;
-        lastTurn =
-                runs.stream().mapToLong(run -> run.profile().use().turn()).max().orElse(0);
+        lastTurn = runs.stream().mapToLong(run -> run.profile().use().turn()).reduce(0, Math::max);
         voidByKey = new HashMap<>();
         Lists.filter(runs, run -> run.state() == Run.State.VOID).forEach(run -> voidByKey.put(run.key(), run));
         replacements = new HashMap<>();

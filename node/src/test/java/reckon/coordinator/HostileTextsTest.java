@@ -18,6 +18,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Proposal;
 import reckon.ledger.Replica;
 import reckon.ledger.Run;
+import reckon.plan.Project;
 import reckon.plan.Retention;
 import reckon.plan.published.Publication;
 import reckon.plan.published.Receipt;
@@ -88,7 +89,7 @@ class HostileTextsTest {
                 .filter(run -> view.execution(run.id()).isPresent())
                 .toList();
         if (open.isEmpty() || random.nextInt(8) == 0) {
-            return hostile.draw(Command.Submit.class);
+            return draw(hostile, Command.Submit.class);
         }
         Run run = open.get(random.nextInt(open.size()));
         hostile.given("runId", run.id())
@@ -98,12 +99,19 @@ class HostileTextsTest {
         if (random.nextInt(5) != 0) {
             Class<?> kind = Hostile.recordsOf(Command.class)
                     .get(random.nextInt(Hostile.recordsOf(Command.class).size()));
-            return (Command)
-                    (kind == Command.CatchUp.class ? hostile.given("runId", "learnt" + random.nextInt()) : hostile)
-                            .draw(kind);
+            return draw(
+                    kind == Command.CatchUp.class ? hostile.given("runId", "learnt" + random.nextInt()) : hostile,
+                    kind);
         }
         return hostile.given("drawn", new TreeMap<>(run.drawsNumbers() ? Map.of(hostile.text(), 3L) : Map.of()))
                 .draw(Command.Publish.class);
+    }
+
+    /** A run is refused unless it names the project of its key, and these keys have none. */
+    private static Command draw(Hostile hostile, Class<?> kind) {
+        boolean namesProjects =
+                kind == Command.Declare.class || kind == Command.Amend.class || kind == Command.Grant.class;
+        return (Command) (namesProjects ? hostile : hostile.given("project", Project.NONE)).draw(kind);
     }
 
     private static void assertSame(LedgerView read, LedgerView decided, int seed) {
