@@ -4,6 +4,25 @@
 Unless a table says otherwise, the figures are of 4 million rows (`--scale 0.5`) on two workers of 750 MB and four cores. Other work kept the machine's load between 30 and 140, which
 moved CPU seconds by a third for the same code. Bytes and counts are firm, and the gain in time of a single change mostly is not.
 
+## Beside DuckDB: the target is missed
+
+These are single runs at different moments and loads, not in turn. The column "after" is a second pass, from before the last changes to samples, spills, folds and the second window, and its rows were not compared.
+DuckDB had 1,500 MB and used 1.5 to 2.0 GB, and the two workers about 1.5 GB. That is far more than a quarter of the bytes exchanged.
+
+| Case | 0.16.0: s, GB written | After | DuckDB |
+|---|---|---|---|
+| `dedup` | 6.8, 1.21 | 6.6, 0.30 | 2.5, 0.12 |
+| `group` | 7.5, 1.16 | 6.8, 0.15 | 2.2, 0.42 |
+| `number` | 16.4, not measured | 7.5, 0.44 | not run |
+| `chain` | 18.3, 6.21 | 14.2, 1.2 | 11.1, 2.24 |
+| `batches` | 25.4, 9.23 | 10.5, 1.9 | 3.8, 0.58 |
+| `join` | not run | 9.6, 0.51 | out of memory, while it kept the rows' order |
+
+The bytes fell four to eight times. The time did not reach DuckDB's, and for one plain exchange it hardly moved. The collector and the output's zstd, where DuckDB writes Snappy, are the largest parts left.
+Not measured: the final code in turn with the old and with DuckDB, four times the rows, TPC-H, and the main job's time.
+
+    python bench/slow/run.py DIR wide-rows --scale 0.5 --worker-memory 750m --duckdb-memory 1500MB
+
 ## Each change alone
 
 | Change | Case | Before | After |
