@@ -40,7 +40,7 @@ The pass without tools reuses the compiled classes in both layouts.
 
 ## Every run of the new layout
 
-All were on 32 cores, beside other builds, tests and clusters. In runs 2, 3 and 6 to 8 the linters' warnings did not stop the build, so neither could have counted as a pass.
+All were on 32 cores, and all but the last beside other builds, tests and clusters. In runs 2, 3 and 6 to 8 the linters' warnings did not stop the build, so neither could have counted as a pass.
 
 | Run | Load | Build, modules, `acceptance` in minutes | Result |
 |---|---|---|---|
@@ -51,6 +51,7 @@ All were on 32 cores, beside other builds, tests and clusters. In runs 2, 3 and 
 | 5 | 35 to 120 | 2.3, 17.2, 27.3 | **Passed,** on 0.16.0. The pass without tools took 11.2 minutes more, since each class that uses `Office` ran again. It no longer does. |
 | 6 | 60 to 165 | 9.5, stopped, stopped | Failed. Three of the first ten clusters did not start, since a coordinator was still warming up after 90 s. A start now waits 20 s for that, and then goes on. |
 | 7 | 50 to 205 | 7.4, stopped, stopped | Failed, and stopped after 19 classes of `acceptance`. `cluster start` gave a busy node only 1 s to name its release, and now gives 5. `PausedLeaderTest` waited 30 s in vain for its child to start; we blame the load, without proof. |
+| 8 | 12 to 100, nearly all its own | 8.3, 24.1, 32.0 | Failed, with [two tests that were rightly outdated](checks-of-0.17.0.md#the-tests). It ran alone, but on a machine that had become three times as slow. A first start had ended at once, on a type error in the web page. |
 
 ## What is left
 
