@@ -13,7 +13,12 @@ The rule is that a rounded or cast formula of exact numbers has the value of exa
 | `//` with a DECIMAL | It is a quotient, and of integers it is none, so its type decides. Our first plan was to read that from the plan by position, but DuckDB gives an inner operator no position and folds constants. A trial now binds it with a drawn factor that holds its key. |
 | One text for FLOATs and for exact numbers | A key that has stood for both is split by its SELECT and its tables. Splitting every key at once would part `GROUP BY t.a / b` from a selected `a / b`. |
 
-One `COLUMNS(...)` over a FLOAT and a DECIMAL is still one text with one rewrite, and is a known issue. So is a sum of quotients in a `PIVOT`, which takes only one aggregate where the rule below needs three.
+One `COLUMNS(...)` over a FLOAT and a DECIMAL is one text with one rewrite. The function now takes a FLOAT as it takes a DOUBLE, and `cast_to_type` gives each column the type that it had.
+So the FLOAT's own column can differ in its last bit from the same formula selected apart. Writing out the columns would have needed their names, which only a plan has.
+
+A `PIVOT` takes one aggregate, where the rule below needs three. If a formula does not bind with three, its three integers are packed into one and summed as a BIGNUM, which the planner adds up like any other sum.
+`list` of the fractions would also be one aggregate, but holds every row. The packed number passes as text, so it is not the usual form; its speed was not measured.
+It also tells rows apart, so `sum(DISTINCT a / b)` became exact with it.
 
 ### Sums of quotients
 

@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -258,6 +257,21 @@ class ExactCentsTest {
     }
 
     @Test
+    void soIsThatOfAPivot() throws IOException {
+        Function<Line, Ratio> tax = line -> line.a.minus(line.a.over(Ratio.of("1.2")));
+        Function<Line, Ratio> share = line -> line.a.over(line.b);
+        assertExact(
+                "",
+                Map.of(
+                        "x_tax", line -> line.all(tax, Ratio::plus).rounded(2, HALF_UP),
+                        "x_share", line -> line.all(share, Ratio::plus).rounded(0, FLOOR)),
+                """
+                (PIVOT (SELECT g * %d AS id, 'x' AS k, a, b FROM 'lines/*.parquet') ON k IN ('x')
+                USING round(sum(a - a / 1.2), 2) AS tax, floor(sum(a / b)) AS share GROUP BY id)""".formatted(GROUP),
+                GROUP);
+    }
+
+    @Test
     void aHugeAmountKeepsEveryDigit() throws IOException {
         Map<String, Function<Line, BigDecimal>> columns = new LinkedHashMap<>();
         Formula share = new Formula(
@@ -356,6 +370,12 @@ class ExactCentsTest {
             | round(sum(sum(gross - gross / 1.2)) OVER (), 2), (SELECT round(sum(gross - gross / 1.2 + range), 2) FROM range(1)) FROM one GROUP BY ROLLUP (word), gross HAVING word IS NULL AND round(max(gross - gross / 1.2), 2) > 0 | 0.01,0.01
             | round(sum(gross - gross / 1.2) OVER w, 2), round(min(gross - gross / 1.2) OVER w, 2) FROM one, range(5) WINDOW w AS (ORDER BY range ROWS 2 PRECEDING) QUALIFY row_number() OVER w = 4 | 0.02,0.01
             CREATE MACRO total(x) AS round(sum(x), 2); | total(gross - gross / 1.2), total(measured / 1), typeof(total(gross::FLOAT / 2)), round(max(nought // 2)), round(epoch(max(to_days(nought + 2) / 2))) | 0.01,1.01,DOUBLE,0,86400.0
+            | gross, f, typeof(gross), typeof(f) FROM (SELECT round(COLUMNS(*) - COLUMNS(*) / 1.2, 2) FROM (SELECT gross, 1::FLOAT AS f FROM one)) | 0.01,0.17,DOUBLE,FLOAT
+            | (COLUMNS(*) - COLUMNS(*) / 1.2)::DECIMAL(4, 2), round(coalesce(COLUMNS(*) - COLUMNS(*) / 1.2, 0), 2) FROM (SELECT gross, 1::FLOAT AS f FROM one) | 0.01,0.17,0.01,0.17
+            | round(sum(COLUMNS(*) - COLUMNS(*) / 1.2), 2) FROM (SELECT gross, 1::FLOAT AS f, measured FROM one) | 0.01,0.17,0.17
+            | due, none FROM (FROM one PIVOT (round(sum(gross - gross / 1.2), 2) FOR word IN ('n/a' AS due, 'x' AS none) GROUP BY nought)) | 0.01,null
+            | * FROM (PIVOT (SELECT *, range % 2 AS k FROM one, range(5)) ON k IN (0, 1) USING round(sum(gross / 1.2 - gross), 2), round(avg(gross) * 1.5 - 0.04, 2), round(avg(gross - gross / 1.2), 2), sum(gross - gross / 1.2)::DECIMAL(4, 2), round(sum(price / range)) GROUP BY nought) | 0,-0.02,0.01,0.01,0.02,Infinity,-0.01,0.01,0.01,0.01,83.0
+            | round(sum(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross - gross / 1.2), 2), round(max(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross) * 1.5 - 0.04, 2) FROM one, range(3) | 0.01,0.01,0.01,0.01
             """)
     void everySpellingIsExact(String macros, String query, String expected) throws IOException {
         String before = """
@@ -367,20 +387,6 @@ class ExactCentsTest {
                     .as(output.toString())
                     .containsExactly(expected);
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "gross FROM (SELECT round(COLUMNS(*) - COLUMNS(*) / 1.2, 2) FROM (SELECT gross, 1::FLOAT AS f FROM one))",
-                "due FROM (FROM one PIVOT (round(sum(gross - gross / 1.2), 2) FOR word IN ('n/a' AS due) GROUP BY nought))"
-            })
-    void aFormulaThatCannotBeRewrittenIsExact(String query) {
-        String sql = "CREATE VIEW one AS FROM 'one/*.parquet'; CREATE TABLE result AS SELECT " + query;
-        List<String> rows = RunningCluster.rows(
-                "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
-        ExpectedToFail.because(
-                "it is computed in DOUBLEs", () -> assertThat(rows).containsExactly("0.01"));
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package reckon.sql.builtin;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -30,6 +31,7 @@ public enum ExactFunctions {
     /** A HUGEINT, or NULL. */
     TRIED_UNITS("exact tried whole", 16);
 
+    private static final int FLOAT = 10;
     private static final int SQL_NULL = 36;
     private static final int STRING_BYTES = 16;
     private static final int LONGEST_INLINED = 12;
@@ -101,7 +103,7 @@ public enum ExactFunctions {
         }
     }
 
-    /** A DOUBLE comes only where one text stands for formulas of different types. */
+    /** A DOUBLE or a FLOAT comes only where one text stands for formulas of different types. */
     private static Program.Values operand(long vector) {
         int type = WholeNumbers.typeOf(vector);
         long values = ScalarApi.VECTOR_GET_DATA.call(vector);
@@ -115,6 +117,11 @@ public enum ExactFunctions {
         if (type == DOUBLE.result) {
             return row -> isValid(validity, row)
                     ? new Amount.Inexact(MEMORY.get(JAVA_DOUBLE, values + (long) row * Double.BYTES))
+                    : null;
+        }
+        if (type == FLOAT) {
+            return row -> isValid(validity, row)
+                    ? Amount.parse(Float.toString(MEMORY.get(JAVA_FLOAT, values + (long) row * Float.BYTES)))
                     : null;
         }
         WholeNumbers numbers = WholeNumbers.of(vector)

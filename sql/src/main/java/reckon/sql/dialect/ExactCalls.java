@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,14 +30,24 @@ final class ExactCalls {
     private static final Pattern INTEGER = Pattern.compile(
             "u?(tiny|small|big)?int|hugeint|u?integer|u?int(1|2|4|8|16|32|64)|int128|long|short|signed");
 
+    /**
+     * The keys of the formulas that need another form than the usual one.
+     *
+     * @param packed those that may have only one aggregate, as in a PIVOT
+     * @param typed those that stand for formulas of several types, as with COLUMNS
+     */
+    record Forms(Set<String> packed, Set<String> typed) {}
+
     private final FormulaKeys names;
+    private final Forms forms;
     private final Predicate<String> isChosen;
     private final boolean isMarked;
     private final SequencedSet<String> keys = new LinkedHashSet<>();
 
     /** @param isChosen by its key, whether a formula is rewritten. The formulas within one that is not are asked too. */
-    ExactCalls(FormulaKeys names, Predicate<String> isChosen, boolean isMarked) {
+    ExactCalls(FormulaKeys names, Forms forms, Predicate<String> isChosen, boolean isMarked) {
         this.names = names;
+        this.forms = forms;
         this.isChosen = isChosen;
         this.isMarked = isMarked;
     }
@@ -224,10 +235,14 @@ final class ExactCalls {
         if (!chooses(key)) {
             return Optional.empty();
         }
+        if (cast.isPresent()) {
+            return Optional.of(cast(cast.get(), formula.get(), key));
+        }
+        String call = call(ExactFunctions.DOUBLE, formula.get(), key);
         return Optional.of(
-                cast.isPresent()
-                        ? cast(cast.get(), formula.get(), key)
-                        : call(ExactFunctions.DOUBLE, formula.get(), key));
+                forms.typed().contains(key)
+                        ? "cast_to_type(" + call + ", " + operand.sql().text() + ")"
+                        : call);
     }
 
     /** As the DOUBLE that it replaces, a tie goes to the even integer, and away from zero in a DECIMAL. */
@@ -269,6 +284,16 @@ final class ExactCalls {
                 words.add(Program.OPERAND);
                 operands.add(choice(choice, key));
             }
+            case Formula.Total total -> {
+                Optional<Formula> parts =
+                        total.inParts().filter(_ -> !forms.packed().contains(key));
+                if (parts.isPresent()) {
+                    collect(parts.get(), key, words, operands);
+                } else {
+                    words.addAll(List.of(Program.OPERAND, "packed_" + total.function()));
+                    operands.add(packed(total, key));
+                }
+            }
             case Formula.Aggregate(String function, List<Formula.Carried> arguments, Fragment clauses) -> {
                 words.add(Program.OPERAND);
                 String each = Sql.commas(
@@ -279,6 +304,17 @@ final class ExactCalls {
                         function + "(" + each + ") " + clauses.text(edits(clauses, 0, clauses.size(), clauses.size())));
             }
         }
+    }
+
+    /** One sum of numbers of any length, which pass as the texts of fractions. */
+    private String packed(Formula.Total total, String key) {
+        Formula row = new Formula.Step(Program.AGGREGATED, List.of(new Formula.Step("pack", List.of(total.value()))));
+        Fragment clauses = total.clauses();
+        return "encode(CAST(sum(%sCAST(split_part(decode(%s), '/', 1) AS BIGNUM)) %s AS VARCHAR) || '/1')"
+                .formatted(
+                        total.isDistinct() ? "DISTINCT " : "",
+                        call(ExactFunctions.FRACTION, row, key),
+                        clauses.text(edits(clauses, 0, clauses.size(), clauses.size())));
     }
 
     private String choice(Formula.Choice choice, String key) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
@@ -60,49 +61,66 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
         Fragment sql = TrueDivisions.speltIn(
                 query, PlainForms.withSearchedCases(PlainForms.withCastElements(WrittenOut.of(query, macros))));
         FormulaKeys names = new FormulaKeys(sql);
+        ExactCalls.Forms forms = new ExactCalls.Forms(new HashSet<>(), new HashSet<>());
         Set<String> kept = new HashSet<>();
         while (true) {
-            ExactCalls trial = new ExactCalls(names, key -> !kept.contains(key), true);
+            ExactCalls trial = new ExactCalls(names, forms, key -> !kept.contains(key), true);
             String marked = trial.text(sql);
             if (kept.containsAll(trial.keys())) {
                 return query.statement().body().text();
             }
             Optional<Verdict> verdict = query.planWith(marked).map(ExactFormulas::verdictOn);
-            if (verdict.isPresent() && names.split(verdict.get().mixed())) {
-                continue;
-            }
-            if (!kept.addAll(verdict.map(Verdict::inexact).orElseGet(() -> unbound(query, sql, names, kept)))) {
-                return verdict.isPresent()
-                        ? new ExactCalls(names, key -> !kept.contains(key), false).text(sql)
-                        : query.statement().body().text();
+            if (verdict.isEmpty()) {
+                if (!settleUnbound(query, sql, names, forms, kept)) {
+                    return query.statement().body().text();
+                }
+            } else if (!names.split(verdict.get().mixed())
+                    && !forms.typed().addAll(verdict.get().withFloats())
+                    && !kept.addAll(verdict.get().inexact())) {
+                return new ExactCalls(names, forms, key -> !kept.contains(key), false).text(sql);
             }
         }
     }
 
-    /** The keys of the formulas that do not bind once they are rewritten. Inner ones are tried first. */
-    private static Set<String> unbound(Mends.Query query, Fragment sql, FormulaKeys names, Set<String> kept) {
-        ExactCalls all = new ExactCalls(names, _ -> false, false);
+    /**
+     * A formula that does not bind once it is rewritten is packed, or else kept. Inner ones are tried first.
+     *
+     * @return whether there was a new one
+     */
+    private static boolean settleUnbound(
+            Mends.Query query, Fragment sql, FormulaKeys names, ExactCalls.Forms forms, Set<String> kept) {
+        ExactCalls all = new ExactCalls(names, forms, _ -> false, false);
         var _ = all.text(sql);
         Set<String> chosen = new HashSet<>();
-        Set<String> unbound = new HashSet<>();
+        BooleanSupplier binds = () -> query.planWith(new ExactCalls(names, forms, chosen::contains, true).text(sql))
+                .isPresent();
+        boolean isNew = false;
         for (String key : Lists.filter(List.copyOf(all.keys().reversed()), key -> !kept.contains(key))) {
             chosen.add(key);
-            if (query.planWith(new ExactCalls(names, chosen::contains, true).text(sql))
-                    .isEmpty()) {
-                chosen.remove(key);
-                unbound.add(key);
+            if (!binds.getAsBoolean()) {
+                isNew = true;
+                if (!forms.packed().add(key) || !binds.getAsBoolean()) {
+                    chosen.remove(key);
+                    kept.add(key);
+                }
             }
         }
-        return unbound;
+        return isNew;
     }
 
-    /** @param mixed the keys that stand for exact formulas and for others */
-    private record Verdict(Set<String> inexact, Set<String> mixed) {}
+    /**
+     * @param mixed the keys that stand for exact formulas and for others
+     * @param withFloats those of them whose others have FLOATs
+     */
+    private record Verdict(Set<String> inexact, Set<String> mixed, Set<String> withFloats) {}
 
-    /** One key may stand for several formulas, as with COLUMNS. If some are exact, the others may have DOUBLEs. */
+    /** One key may stand for several formulas, as with COLUMNS. If some are exact, the others are computed in DOUBLEs. */
     private static Verdict verdictOn(JsonNode plan) {
+        Set<String> withFloats = new HashSet<>();
         Set<String> exact = new HashSet<>();
         Set<String> withDoubles = new HashSet<>();
+        Set<String> sumsExactly = new HashSet<>();
+        Set<String> sumsDoubles = new HashSet<>();
         Set<String> inexact = new HashSet<>();
         for (JsonNode call : Nodes.all(plan)) {
             markOf(call).ifPresent(mark -> {
@@ -111,22 +129,27 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
                                 .filter(Program.OPERAND::equals)
                                 .count()
                         == Nodes.list(call, "children").size() - 1;
-                if (!isWhole || !types.stream().allMatch(type -> type.matches(EXACT + "|DOUBLE"))) {
+                if (types.contains("FLOAT")) {
+                    withFloats.add(mark.key());
+                }
+                if (!isWhole || !types.stream().allMatch(type -> type.matches(EXACT + "|DOUBLE|FLOAT"))) {
                     inexact.add(mark.key());
                 } else if (mark.words().endsWith(Program.AGGREGATED)) {
-                    if (hasDouble(call, mark.key())) {
-                        inexact.add(mark.key());
-                    }
+                    (hasDouble(call, mark.key()) ? sumsDoubles : sumsExactly).add(mark.key());
                 } else if (!Nodes.function(call).equals(ExactFunctions.FRACTION.function)) {
                     (hasDouble(call, mark.key()) ? withDoubles : exact).add(mark.key());
                 }
             });
         }
         Set<String> mixed = new HashSet<>(exact);
-        mixed.removeIf(key -> !inexact.contains(key) && !withDoubles.contains(key));
+        mixed.removeIf(key -> !inexact.contains(key) && !withDoubles.contains(key) && !sumsDoubles.contains(key));
         withDoubles.removeAll(exact);
         inexact.addAll(withDoubles);
-        return new Verdict(inexact, mixed);
+        sumsDoubles.removeIf(
+                key -> sumsExactly.contains(key) && List.of(key.split(" ")).contains("columns"));
+        inexact.addAll(sumsDoubles);
+        withFloats.removeAll(inexact);
+        return new Verdict(inexact, mixed, withFloats);
     }
 
     /** Also in the branches of its choices. */
@@ -134,7 +157,8 @@ record ExactFormulas(Map<String, Definition> macros) implements Mend {
         return Nodes.all(call).stream()
                 .filter(part ->
                         markOf(part).filter(mark -> mark.key().equals(key)).isPresent())
-                .anyMatch(part -> operandTypes(part).contains("DOUBLE"));
+                .flatMap(part -> operandTypes(part).stream())
+                .anyMatch(type -> type.matches("DOUBLE|FLOAT"));
     }
 
     private static List<String> operandTypes(JsonNode call) {

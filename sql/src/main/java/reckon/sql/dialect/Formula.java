@@ -41,6 +41,23 @@ sealed interface Formula {
     /** @param clauses its FILTER and OVER, if any */
     record Aggregate(String function, List<Carried> arguments, Fragment clauses) implements Formula {}
 
+    /** The sum or the mean of a formula over many rows. */
+    record Total(String function, boolean isDistinct, Formula value, Fragment clauses) implements Formula {
+        /** In aggregates of 128 bits at most, which are fast. Empty if the rows must be told apart by their whole value. */
+        Optional<Formula> inParts() {
+            if (value instanceof Given(Fragment sql)) {
+                String rest = (isDistinct ? "(DISTINCT " : "(") + sql.text() + ") " + clauses.text();
+                return Optional.of(new Step(
+                        "/", List.of(new Given(Fragment.of("sum" + rest)), new Given(Fragment.of("count" + rest)))));
+            }
+            List<Formula> sums = Stream.of("whole", "rest", "tally")
+                    .map(word -> new Carried(ExactFunctions.UNITS, new Step(word, List.of(value))))
+                    .<Formula>map(part -> new Aggregate("sum", List.of(part), clauses))
+                    .toList();
+            return isDistinct ? Optional.empty() : Optional.of(new Step(function, sums));
+        }
+    }
+
     /** A formula's value in the type that this function gives. */
     record Carried(ExactFunctions by, Formula value) {}
 
@@ -129,7 +146,7 @@ sealed interface Formula {
         return switch (function) {
             case "sum", "avg", "mean", "min", "max" ->
                 count == 1 && call.sql().isRepeatable()
-                        ? aggregate(call, function.replace("mean", "avg"), of(arguments.getFirst()))
+                        ? aggregate(call, function.replace("mean", "avg"), arguments.getFirst())
                         : Optional.empty();
             case "fdiv" ->
                 Optional.of(new Step("floor", List.of(new Step("/", Lists.map(arguments, Formula::of)), number(0))));
@@ -152,11 +169,11 @@ sealed interface Formula {
         };
     }
 
-    private static Optional<Formula> aggregate(Operand call, String function, Formula value) {
-        if (value instanceof Given) {
-            return function.equals("avg")
-                    ? Optional.of(new Step("/", List.of(renamed(call, "sum"), renamed(call, "count"))))
-                    : Optional.empty();
+    private static Optional<Formula> aggregate(Operand call, String function, Fragment argument) {
+        boolean isDistinct = argument.at(0).is("distinct");
+        Formula value = of(isDistinct ? argument.slice(1, argument.size()) : argument);
+        if (value instanceof Given && !function.equals("avg")) {
+            return Optional.empty();
         }
         Fragment clauses = call.sql()
                 .slice(call.sql().closing(call.name() + 1) + 1, call.sql().size());
@@ -165,16 +182,7 @@ sealed interface Formula {
                     List.of(new Carried(ExactFunctions.FRACTION, value), new Carried(ExactFunctions.DOUBLE, value));
             return Optional.of(new Aggregate("arg_" + function, arguments, clauses));
         }
-        return Optional.of(new Step(
-                function,
-                Stream.of("whole", "rest", "tally")
-                        .map(word -> new Carried(ExactFunctions.UNITS, new Step(word, List.of(value))))
-                        .<Formula>map(part -> new Aggregate("sum", List.of(part), clauses))
-                        .toList()));
-    }
-
-    private static Formula renamed(Operand call, String function) {
-        return new Given(Fragment.of(call.sql().text(List.of(new Fragment.Edit(call.name(), call.name(), function)))));
+        return Optional.of(new Total(function, isDistinct, value, clauses));
     }
 
     private static Optional<Formula> choice(Fragment sql, List<Fragment> branches) {

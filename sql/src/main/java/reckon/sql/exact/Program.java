@@ -39,6 +39,9 @@ public final class Program {
                         case "whole" -> unary(stack.pop(), Totals::whole);
                         case "rest" -> unary(stack.pop(), Totals::rest);
                         case "tally" -> unary(stack.pop(), Totals::tally);
+                        case "pack" -> unary(stack.pop(), Totals::pack);
+                        case "packed_sum" -> unary(stack.pop(), sum -> Totals.ofPacked(sum, false));
+                        case "packed_avg" -> unary(stack.pop(), sum -> Totals.ofPacked(sum, true));
                         case AGGREGATED -> stack.pop();
                         case "sum", "avg" -> {
                             Values tallies = stack.pop();

@@ -20,6 +20,8 @@ final class Totals {
     /** A tally has three counts: of all rows, of those that are +infinity or NaN, and of those that are -infinity or NaN. */
     private static final int COUNT_BITS = 42;
 
+    private static final int TALLY_BITS = 3 * COUNT_BITS;
+
     private static final Amount.Fraction ZERO = new Amount.Small(0, 1);
 
     private Totals() {}
@@ -42,6 +44,25 @@ final class Totals {
         return new Amount.Small(1, 1);
     }
 
+    /** All three in one integer of any length, for a place that takes only one aggregate. */
+    static Amount pack(Amount row) {
+        BigInteger cut = integer(whole(row)).shiftLeft(REST_BITS).add(integer(rest(row)));
+        return new Amount.Large(cut.shiftLeft(TALLY_BITS).add(integer(tally(row))), ONE);
+    }
+
+    static Amount ofPacked(Amount sum, boolean isMean) {
+        BigInteger cut = integer(sum).shiftRight(TALLY_BITS);
+        return of(
+                cut.shiftRight(REST_BITS),
+                cut.mod(ONE.shiftLeft(REST_BITS)),
+                integer(sum).mod(ONE.shiftLeft(TALLY_BITS)),
+                isMean);
+    }
+
+    private static BigInteger integer(Amount whole) {
+        return finite(whole).large().numerator();
+    }
+
     private static Amount.Fraction finite(Amount row) {
         return switch (row) {
             case Amount.Fraction fraction -> fraction;
@@ -61,16 +82,18 @@ final class Totals {
         if (wholes == null || rests == null || tallies == null) {
             return null;
         }
-        BigInteger tally = finite(tallies).large().numerator();
+        return of(integer(wholes), integer(rests), integer(tallies), isMean);
+    }
+
+    private static Amount of(BigInteger wholes, BigInteger least, BigInteger tally, boolean isMean) {
         boolean isAbove = count(tally, 1) > 0;
         boolean isBelow = count(tally, 2) > 0;
         if (isAbove || isBelow) {
             return new Amount.Inexact(
                     (isAbove ? Double.POSITIVE_INFINITY : 0) + (isBelow ? Double.NEGATIVE_INFINITY : 0));
         }
-        BigInteger least = finite(rests).large().numerator();
         BigInteger unit = ONE.shiftLeft(REST_BITS);
-        Amount sum = wholes.plus(simplest(least, unit, least.add(tally), unit));
+        Amount sum = Amount.decimal(wholes, 0).plus(simplest(least, unit, least.add(tally), unit));
         return isMean ? sum.over(Amount.decimal(tally, 0)) : sum;
     }
 
