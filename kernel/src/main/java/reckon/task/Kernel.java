@@ -33,6 +33,10 @@ public final class Kernel implements AutoCloseable {
     private final Function<RunSettings, Shelf> shelves;
     private final List<Slot> slots = new ArrayList<>();
     private final Deque<Slot> idle = new ConcurrentLinkedDeque<>();
+    /** Holds the small slot of the worker's lane, while that is free. */
+    private final Deque<Slot> lane = new ConcurrentLinkedDeque<>();
+
+    private final long laneOperatorBytes;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("task-cancellation").factory());
     private volatile boolean needed;
@@ -57,6 +61,9 @@ public final class Kernel implements AutoCloseable {
             this.slots.add(new Slot(scratch.resolve("slot-" + i), memory.duckBytesPerSlot()));
         }
         idle.addAll(this.slots);
+        lane.add(new Slot(scratch.resolve("lane"), MemorySplit.inLane(memory.duckBytesPerSlot(), slots)));
+        laneOperatorBytes = MemorySplit.inLane(memory.operatorBytesPerSlot(), slots);
+        this.slots.addAll(lane);
         watcher.scheduleWithFixedDelay(
                 () -> this.slots.forEach(slot -> {
                     slot.interruptIfCancelled();
@@ -75,17 +82,18 @@ public final class Kernel implements AutoCloseable {
      */
     public Computed run(StagePlan plan, RunSettings run, int stage, int task, String attempt, TaskPorts ports) {
         needed = true;
-        Slot slot = idle.pollFirst();
+        Deque<Slot> free = ports.passes() ? lane : idle;
+        Slot slot = free.pollFirst();
         if (slot == null) {
-            throw new IllegalStateException("More than " + slots.size() + " tasks were started at once");
+            throw new IllegalStateException("More tasks were started at once than there are slots");
         }
         try {
             Attempt identity =
                     new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports, () -> shelves.apply(run));
-            return StepRunner.run(
-                    identity, slot, new MemoryBudget(memory.operatorBytesPerSlot(), folds::charge), broadcasts);
+            long operatorBytes = ports.passes() ? laneOperatorBytes : memory.operatorBytesPerSlot();
+            return StepRunner.run(identity, slot, new MemoryBudget(operatorBytes, folds::charge), broadcasts);
         } finally {
-            idle.addFirst(slot);
+            free.addFirst(slot);
         }
     }
 
@@ -122,6 +130,7 @@ public final class Kernel implements AutoCloseable {
         watcher.shutdownNow();
         // Waits for the warm-up, which writes to the scratch folder.
         synchronized (this) {
+            lane.forEach(Slot::closeDatabases);
             for (Slot slot = idle.poll(); slot != null; slot = idle.poll()) {
                 slot.closeDatabases();
             }

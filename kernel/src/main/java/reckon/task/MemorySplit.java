@@ -34,6 +34,8 @@ public record MemorySplit(
     /** Blocks that fill a small heap make every collection a full one, which costs far more than writing them to disk. */
     private static final long LEAST_KEPT_BYTES = 8L << 20;
 
+    private static final long LEAST_LANE_BYTES = 32L << 20;
+
     /** What the planner may count on: operators get at least {@link Footprint#OPERATORS_SHARE} of it. */
     public static long plannedBytesPerSlot(long workerBytes, int slots) {
         double promised = (double) operatorBytesOf(heapBytesOf(workerBytes)) / Footprint.OPERATORS_SHARE;
@@ -50,6 +52,11 @@ public record MemorySplit(
 
     private static long operatorBytesOf(long heapBytes) {
         return sharedBytesOf(heapBytes) * 7 / 15;
+    }
+
+    /** What a task gets in the worker's lane, of which a slot has so much. It comes out of what the split leaves spare. */
+    static long inLane(long bytesPerSlot, int slots) {
+        return Math.min(bytesPerSlot, Math.max(LEAST_LANE_BYTES, bytesPerSlot * slots / 16));
     }
 
     public static MemorySplit of(long workerBytes, int slots) {

@@ -65,6 +65,11 @@ record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integ
     }
 
     @Override
+    public boolean passes() {
+        return job.passes();
+    }
+
+    @Override
     public boolean isCancelled() {
         return job.isCancelled();
     }

@@ -79,6 +79,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService chores = threads("chores", 2);
     private final ExecutorService examiner;
     private final ExecutorService taskThreads;
+    private final ExecutorService lane = threads("lane", 1);
     private final ThreadPoolExecutor uploads;
     private final ExecutorService smallUploads = threads("small-upload", 1);
     private final ExecutorService checkpoints = threads("checkpoint", 2);
@@ -308,38 +309,41 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void execute(Job job) {
         RunPlans.Plan plan = Objects.requireNonNull(works.get(job.run()));
-        taskThreads.execute(() -> attempt(job, () -> {
-            long startMillis = nowMillis();
-            Order.Restore stored = job.restore().orElse(null);
-            if (stored != null) {
-                runner.onOtherWork();
-                TaskReport report = shelved.restore(job, stored, plan.work());
-                onCore(now -> core.finished(job, report, now - startMillis, now));
-                return;
-            }
-            String attempt = "a" + Long.toHexString(job.attempt());
-            Computed computed;
-            executing.put(job, Thread.currentThread());
-            try {
-                Function<Work, Computed> task =
-                        known -> runner.run(known, job.stage(), job.task(), attempt, new JobPorts(job, store));
-                computed = job.voucher()
-                        .map(voucher ->
-                                runner.copiesFor(plan.work()).orElseThrow().run(job.stage(), job.task(), voucher, task))
-                        .orElseGet(() -> task.apply(plan.work()));
-            } finally {
-                executing.remove(job);
-            }
-            long millis = nowMillis() - startMillis;
-            if (computed.files().isEmpty()) {
-                onCore(now -> core.finished(job, computed.report(), millis, now));
-            } else {
-                onCore(now -> core.computed(job, computed.report(), millis, now));
-                boolean passes =
-                        uploads.getActiveCount() == uploads.getCorePoolSize() && computed.bytes() < SMALL_UPLOAD_BYTES;
-                (passes ? smallUploads : uploads).execute(() -> attempt(job, () -> store(job, computed, millis)));
-            }
-        }));
+        (job.passes() ? lane : taskThreads)
+                .execute(() -> attempt(job, () -> {
+                    long startMillis = nowMillis();
+                    Order.Restore stored = job.restore().orElse(null);
+                    if (stored != null) {
+                        runner.onOtherWork();
+                        TaskReport report = shelved.restore(job, stored, plan.work());
+                        onCore(now -> core.finished(job, report, now - startMillis, now));
+                        return;
+                    }
+                    String attempt = "a" + Long.toHexString(job.attempt());
+                    Computed computed;
+                    executing.put(job, Thread.currentThread());
+                    try {
+                        Function<Work, Computed> task =
+                                known -> runner.run(known, job.stage(), job.task(), attempt, new JobPorts(job, store));
+                        computed = job.voucher()
+                                .map(voucher -> runner.copiesFor(plan.work())
+                                        .orElseThrow()
+                                        .run(job.stage(), job.task(), voucher, task))
+                                .orElseGet(() -> task.apply(plan.work()));
+                    } finally {
+                        executing.remove(job);
+                    }
+                    long millis = nowMillis() - startMillis;
+                    if (computed.files().isEmpty()) {
+                        onCore(now -> core.finished(job, computed.report(), millis, now));
+                    } else {
+                        onCore(now -> core.computed(job, computed.report(), millis, now));
+                        boolean passes = uploads.getActiveCount() == uploads.getCorePoolSize()
+                                && computed.bytes() < SMALL_UPLOAD_BYTES;
+                        (passes ? smallUploads : uploads)
+                                .execute(() -> attempt(job, () -> store(job, computed, millis)));
+                    }
+                }));
     }
 
     @Override
@@ -532,10 +536,11 @@ final class WorkerHost implements WorkerEffects, Receiver {
         fallSilent();
         measuring.shutdownNow();
         transport.close();
-        List.of(sender, chores, examiner, taskThreads, foldThreads, uploads, smallUploads, checkpoints)
+        List.of(sender, chores, examiner, taskThreads, lane, foldThreads, uploads, smallUploads, checkpoints)
                 .forEach(ExecutorService::shutdown);
         try {
             return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
+                    && lane.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
                     && uploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
                     && smallUploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);
         } catch (InterruptedException e) {

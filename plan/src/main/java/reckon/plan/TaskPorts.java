@@ -29,6 +29,11 @@ public interface TaskPorts {
     /** It has written so many bytes to disk for lack of memory, or if negative, deleted them. Any thread may call. */
     default void spilled(long bytes) {}
 
+    /** Whether the attempt runs in the worker's lane, beside the slots. */
+    default boolean passes() {
+        return false;
+    }
+
     /** Whether the attempt is no longer wanted. Any thread may ask. */
     boolean isCancelled();
 }

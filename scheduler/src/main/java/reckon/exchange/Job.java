@@ -36,6 +36,8 @@ public final class Job {
     /** The time that went into its states, but for those of broadcasts, which any worker may have. */
     long foldedMillis;
 
+    long startedMillis;
+
     /** By edge: what it has sent, and how much of that may stay in memory. */
     private final long[] sentBytes;
 
@@ -49,6 +51,7 @@ public final class Job {
     private volatile boolean cancelled;
     private volatile boolean multiplied;
     private boolean multipliedIsTold;
+    private boolean passes;
     private final AtomicBoolean hurried = new AtomicBoolean();
 
     /** @param inputs retained for it, by edge and producer */
@@ -87,6 +90,16 @@ public final class Job {
     /** Where its output is stored, if it is to fetch that and compute nothing. */
     public Optional<Order.Restore> restore() {
         return Optional.ofNullable(assign.restore());
+    }
+
+    /** Whether it executes in the worker's lane, beside the slots and with little memory. */
+    public boolean passes() {
+        return passes;
+    }
+
+    /** Before it executes. */
+    void pass() {
+        passes = true;
     }
 
     /** Adds a stored page, as {@link Checkpoint.Part} described it. */

@@ -8,12 +8,19 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs of all runs that wait for a slot or have one. Blocks are folded in free slots, and beside the jobs of a stage
  * with so many tasks that a worker which falls behind is just given fewer. Any other job is one that others wait for.
+ *
+ * <p>Beside the slots is one lane, in which a small run's job passes those of other runs. It shares their processors.
  */
 final class Slots {
+    /** Small runs wait so long for each other's jobs, since sharing a processor would only slow both. */
+    private static final long SHORT_MILLIS = 250;
+
     private final int count;
     private final WorkerEffects effects;
     private final NavigableMap<Job, WorkerRun> ready = new TreeMap<>(
@@ -21,6 +28,9 @@ final class Slots {
     private final Map<Job, WorkerRun> executing = new LinkedHashMap<>();
 
     private final Map<Job, WorkerRun> storing = new HashMap<>();
+
+    /** The job that had the lane last. */
+    private @Nullable Job passing;
 
     Slots(int count, WorkerEffects effects) {
         this.count = count;
@@ -54,19 +64,13 @@ final class Slots {
 
     /** Starts what jobs it can, and then folds. */
     void fill(Collection<WorkerRun> runs) {
-        while (executing.size() < count && storing.size() < count * WorkerCore.STORING_A_SLOT && !ready.isEmpty()) {
-            Job job = ready.firstKey();
-            WorkerRun run = ready.firstEntry().getValue();
-            if (run.folding.holdsUp(job)) {
+        while (!ready.isEmpty() && hasFreeSlot()) {
+            if (ready.firstEntry().getValue().folding.holdsUp(ready.firstKey())) {
                 return;
             }
-            ready.remove(job);
-            executing.put(job, run);
-            run.folding.handOver(job);
-            job.allow(run.context.blockRoom, run.context.shape());
-            effects.execute(job);
-            run.started(job);
+            start(ready.firstKey());
         }
+        fillLane();
         int most = count;
         for (Map.Entry<Job, WorkerRun> entry : executing.entrySet()) {
             most -= entry.getValue().context.isLong(entry.getKey().stage()) ? 0 : 1;
@@ -74,5 +78,47 @@ final class Slots {
         for (WorkerRun run : runs) {
             run.folding.start(most);
         }
+    }
+
+    private boolean hasFreeSlot() {
+        return executing.size() - (isLaneTaken() ? 1 : 0) < count && storing.size() < count * WorkerCore.STORING_A_SLOT;
+    }
+
+    private boolean isLaneTaken() {
+        return passing != null && executing.containsKey(passing);
+    }
+
+    private void fillLane() {
+        if (ready.isEmpty() || isLaneTaken()) {
+            return;
+        }
+        passing = ready.entrySet().stream()
+                .filter(entry -> entry.getKey().assign.mayPass()
+                        && waitsForAnother(entry.getValue())
+                        && !entry.getValue().folding.holdsUp(entry.getKey()))
+                .map(Map.Entry::getKey)
+                .min(Comparator.comparingLong(Job::attempt))
+                .orElse(null);
+        if (passing != null) {
+            passing.pass();
+            start(passing);
+        }
+    }
+
+    private boolean waitsForAnother(WorkerRun run) {
+        return Stream.concat(executing.entrySet().stream(), storing.entrySet().stream())
+                .anyMatch(other -> !other.getValue().equals(run)
+                        && (!other.getKey().assign.mayPass()
+                                || run.context.session.now() - other.getKey().startedMillis >= SHORT_MILLIS));
+    }
+
+    private void start(Job job) {
+        WorkerRun run = Objects.requireNonNull(ready.remove(job));
+        executing.put(job, run);
+        job.startedMillis = run.context.session.now();
+        run.folding.handOver(job);
+        job.allow(run.context.blockRoom, run.context.shape());
+        effects.execute(job);
+        run.started(job);
     }
 }

@@ -202,7 +202,8 @@ final class WorkerRun {
 
     void started(Job job) {
         attemptOf(job).started = true;
-        var started = new Report.Started(context.name, job.attempt(), job.inputBytes(), job.foldedMillis, 0);
+        var started =
+                new Report.Started(context.name, job.attempt(), job.inputBytes(), job.foldedMillis, 0, job.passes());
         if (context.shape().topology() == Topology.GRID) {
             context.session.reportSoon(started);
         } else {

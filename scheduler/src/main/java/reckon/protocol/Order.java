@@ -74,6 +74,7 @@ public sealed interface Order {
      * @param voucher null if the worker's copies of the task's files were pinned. Else what was read of pinned copies,
      *     which its own must have too before it makes a row from them.
      * @param restore where the task's blocks are stored, if the attempt is to fetch them. It then has no inputs.
+     * @param mayPass its run is small, so it takes the worker's lane if other runs have the slots
      */
     record Assign(
             String run,
@@ -84,7 +85,8 @@ public sealed interface Order {
             boolean push,
             List<Input> inputs,
             @Nullable List<FileRead> voucher,
-            @Nullable Restore restore)
+            @Nullable Restore restore,
+            boolean mayPass)
             implements InRun {
         public Assign(
                 String run,
@@ -95,7 +97,7 @@ public sealed interface Order {
                 boolean push,
                 List<Input> inputs,
                 @Nullable List<FileRead> voucher) {
-            this(run, attempt, stage, task, priority, push, inputs, voucher, null);
+            this(run, attempt, stage, task, priority, push, inputs, voucher, null, false);
         }
     }
 

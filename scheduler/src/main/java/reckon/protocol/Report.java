@@ -72,10 +72,12 @@ public sealed interface Report {
      *
      * @param foldedMillis what the worker has spent on folding the task's own blocks
      * @param agoMillis for how long this report has waited for others
+     * @param passes it has the worker's lane in place of a slot
      */
-    record Started(String run, long attempt, long inputBytes, long foldedMillis, long agoMillis) implements InRun {
+    record Started(String run, long attempt, long inputBytes, long foldedMillis, long agoMillis, boolean passes)
+            implements InRun {
         public Started after(long millis) {
-            return new Started(run, attempt, inputBytes, foldedMillis, agoMillis + millis);
+            return new Started(run, attempt, inputBytes, foldedMillis, agoMillis + millis, passes);
         }
     }
 

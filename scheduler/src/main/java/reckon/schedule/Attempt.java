@@ -31,6 +31,8 @@ final class Attempt {
     boolean restores;
     /** It was queued behind full slots. */
     boolean ahead;
+    /** It has its worker's lane in place of a slot, or is expected to. */
+    boolean passes;
     /** It waits for a producer to run again, so it does not count against its worker's slots. */
     boolean blocked;
 
@@ -78,7 +80,7 @@ final class Attempt {
 
     /** Whether it counts against its worker's slots while it is live. */
     boolean takesSlot() {
-        return !blocked && !isStoring();
+        return !blocked && !isStoring() && !passes;
     }
 
     Estimate estimate(long now) {

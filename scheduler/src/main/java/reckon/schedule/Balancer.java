@@ -27,7 +27,7 @@ final class Balancer {
 
     /** Learns from an attempt that has left its slot, and from the one that it overtook. */
     void computed(Attempt attempt, long millis) {
-        if (attempt.restores) {
+        if (attempt.restores || attempt.passes) {
             return;
         }
         StageTimes times = attempt.task.stage.times;

@@ -43,8 +43,14 @@ final class Member {
     /** Those that have left their slots, and are storing files. */
     int storing;
 
-    /** Lower runs get no task here. */
+    /** Those that have its lane, or soon will. They are no part of its load. */
+    int passing;
+
+    /** Lower runs get no task here, and give up those that they have. */
     Priority reservedFor = Priority.LOW;
+
+    /** The leader plans a run of this priority on the same host. Lower runs get no further task here meanwhile. */
+    Priority expected = Priority.LOW;
 
     long reservedUntilMillis;
     long idleSinceMillis;

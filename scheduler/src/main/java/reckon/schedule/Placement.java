@@ -136,6 +136,23 @@ final class Placement {
                 }
             }
         }
+        for (Task task : offered) {
+            Member member = task.queuedAt;
+            if (member != null && mayPassOn(member) && isOpenTo(member)) {
+                assignIfAllowed(backlog.firstOwn(member), member);
+            }
+        }
+    }
+
+    /** Whether the run is small, other runs keep it from the worker's slots, and the lane is free. */
+    private boolean mayPassOn(Member member) {
+        return run.smallness.holds()
+                && member.passing == 0
+                && !member.hasFreeSlot()
+                && member.load + member.storing
+                        > run.share(member).live.stream()
+                                .filter(attempt -> !attempt.blocked)
+                                .count();
     }
 
     /** The fastest idle worker that can run the task, is not known to be slow, and is not running it already. */
@@ -167,7 +184,7 @@ final class Placement {
         if (backlog.size() == 0 || !isOpenTo(member)) {
             return false;
         }
-        if (member.hasFreeSlot()) {
+        if (member.hasFreeSlot() || mayPassOn(member)) {
             return assignIfAllowed(next.of(member), member);
         }
         // One more than its slots saves a round trip, but near a stage's end it would wait while other workers idle.
@@ -225,7 +242,8 @@ final class Placement {
         }
         task.attempts++;
         var attempt = new Attempt(run.members.nextAttemptId(), task, member, run.now);
-        attempt.ahead = !member.hasFreeSlot();
+        attempt.passes = mayPassOn(member);
+        attempt.ahead = !member.hasFreeSlot() && !attempt.passes;
         attempt.copy = !task.live.isEmpty();
         attempt.restores = task.stored != null;
         run.open(attempt);
@@ -245,7 +263,8 @@ final class Placement {
                         !attempt.redo,
                         inputs,
                         task.readsLateCopyOn(member) ? task.voucher : null,
-                        task.stored));
+                        task.stored,
+                        run.smallness.holds()));
     }
 
     private String lastNote(Task task) {

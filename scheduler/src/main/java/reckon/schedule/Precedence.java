@@ -12,6 +12,8 @@ import reckon.schedule.policy.Allowance;
  * Gives higher runs the slots. A run reserves each worker on which it has a task, and keeps it for a moment longer, or lower
  * runs would start between any two of its stages. Their attempts there are cancelled and queued again, which frees the
  * memory too. They keep what they have finished, and the workers that the higher run does not use.
+ *
+ * <p>A small run neither reserves a worker nor gives way. It needs no slot, and holds one only for a moment.
  */
 final class Precedence {
     private static final long RESERVED_MILLIS = 1_000;
@@ -45,6 +47,11 @@ final class Precedence {
             expected = priority;
             expectedUntilMillis = now + PLANNING_MILLIS;
         }
+    }
+
+    /** A run has been planned. */
+    void arrived(Priority priority) {
+        expected = expected.isAbove(priority) ? expected : Priority.LOW;
     }
 
     void tick(List<RunDriver> going, long now) {
@@ -82,14 +89,10 @@ final class Precedence {
         if (!isContested || now >= member.reservedUntilMillis || member.reservedFor.isAbove(highest)) {
             member.reservedFor = Priority.LOW;
         }
-        if (isContested
-                && expected.isAbove(member.reservedFor)
-                && hostOf(member.address).equals(leaderHost)) {
-            member.reservedFor = expected;
-            member.reservedUntilMillis = expectedUntilMillis;
-        }
+        member.expected = isContested && hostOf(member.address).equals(leaderHost) ? expected : Priority.LOW;
         for (RunDriver driver : going) {
             if (isContested
+                    && !driver.run.smallness.holds()
                     && !member.reservedFor.isAbove(driver.run.priority())
                     && driver.placement().uses(member)) {
                 member.reservedFor = driver.run.priority();

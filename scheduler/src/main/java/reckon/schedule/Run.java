@@ -22,6 +22,7 @@ import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.CheckpointPrice;
 import reckon.schedule.policy.Exclusions;
 import reckon.schedule.policy.LossRate;
+import reckon.schedule.policy.Smallness;
 
 /** The state of one execution of a run, which {@link RunDriver} and its parts share. It is linear in the tasks. */
 final class Run {
@@ -48,6 +49,7 @@ final class Run {
     final LossRate<Member> losses;
     final AttemptLimit attemptLimit = new AttemptLimit(this);
     final CheckpointPrice checkpointPrice = new CheckpointPrice();
+    final Smallness smallness;
     final Roster roster;
     final Tallies tallies;
     final NewSeries newSeries;
@@ -104,6 +106,8 @@ final class Run {
             stages.add(state);
         }
         rankStages();
+        smallness = new Smallness(
+                stages.stream().mapToDouble(StageState::estimatedSeconds).sum());
     }
 
     /**
@@ -169,7 +173,11 @@ final class Run {
     }
 
     boolean isBarredFrom(Member member) {
-        return member.reservedFor.isAbove(priority());
+        return mustLeave(member) || (!smallness.holds() && member.expected.isAbove(priority()));
+    }
+
+    boolean mustLeave(Member member) {
+        return !smallness.holds() && member.reservedFor.isAbove(priority());
     }
 
     boolean hasAllowance() {
@@ -215,8 +223,25 @@ final class Run {
     private void count(Attempt attempt, int sign) {
         if (attempt.isStoring()) {
             members.addStoring(attempt.member, sign, now);
-        } else if (attempt.takesSlot()) {
+        } else if (!attempt.blocked) {
+            seat(attempt, sign);
+        }
+    }
+
+    private void seat(Attempt attempt, int sign) {
+        if (attempt.passes) {
+            attempt.member.passing += sign;
+        } else {
             members.addLoad(attempt.member, sign, now);
+        }
+    }
+
+    /** Its worker has the last word on where it runs. */
+    void setPasses(Attempt attempt, boolean passes) {
+        if (attempt.passes != passes) {
+            count(attempt, -1);
+            attempt.passes = passes;
+            count(attempt, 1);
         }
     }
 
@@ -230,14 +255,14 @@ final class Run {
         if (!attempt.isStoring()) {
             attempt.storingMillis = now;
             members.addStoring(attempt.member, 1, now);
-            members.addLoad(attempt.member, -1, now);
+            seat(attempt, -1);
         }
     }
 
     void setBlocked(Attempt attempt, boolean blocked) {
         if (attempt.blocked != blocked && !attempt.isStoring()) {
             attempt.blocked = blocked;
-            members.addLoad(attempt.member, blocked ? -1 : 1, now);
+            seat(attempt, blocked ? -1 : 1);
         }
     }
 

@@ -236,6 +236,7 @@ final class RunDriver {
             case Report.DiskFull full -> recovery.diskFull(member, full.cause());
             case Report.Started started ->
                 ifLive(started.attempt(), attempt -> {
+                    run.setPasses(attempt, started.passes());
                     attempt.input = new StageTimes.Input(started.inputBytes(), started.foldedMillis());
                     results.start(attempt, run.now - started.agoMillis());
                 });
@@ -264,6 +265,9 @@ final class RunDriver {
                 failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
         if (attempt.restores) {
             adoption.failed(attempt, failure.cause());
+        } else if (attempt.passes && failure.kind() == Kind.MEMORY) {
+            run.smallness.outgrown();
+            withdraw(List.of(attempt), "needs the memory of a slot");
         } else if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
             lateCopies.refuted(attempt, failure.cause());
         } else {
@@ -326,6 +330,7 @@ final class RunDriver {
         if (run.over) {
             return;
         }
+        leaveLanesIfLarge();
         adoption.tick();
         checkpoints.tick();
         recovery.tick();
@@ -396,14 +401,31 @@ final class RunDriver {
     /** Queues again what it has on workers that higher runs have reserved, but for so many of its oldest attempts. */
     void giveWay(int spared) {
         List<Attempt> inTheWay = run.live.stream()
-                .filter(attempt -> !takingOver && attempt.takesSlot() && run.isBarredFrom(attempt.member))
+                .filter(attempt -> !takingOver && attempt.takesSlot() && run.mustLeave(attempt.member))
                 .skip(spared)
                 .toList();
-        for (Attempt attempt : inTheWay) {
-            run.cancel(attempt, AttemptView.State.OVERTAKEN, "gave way to a higher run");
+        withdraw(inTheWay, "gave way to a higher run");
+    }
+
+    private void leaveLanesIfLarge() {
+        if (run.smallness.holds()) {
+            run.smallness.worked(run.workedMillis());
+        } else {
+            withdraw(
+                    run.live.stream()
+                            .filter(attempt -> attempt.passes && !attempt.isStoring())
+                            .toList(),
+                    "left the lane, since its run is not small");
+        }
+    }
+
+    /** Queues their tasks again, and does not count it against them. */
+    private void withdraw(List<Attempt> attempts, String note) {
+        for (Attempt attempt : attempts) {
+            run.cancel(attempt, AttemptView.State.OVERTAKEN, note);
             attempt.task.excused++;
         }
-        inTheWay.forEach(attempt -> lineage.consider(attempt.task));
+        attempts.forEach(attempt -> lineage.consider(attempt.task));
     }
 
     void balance() {

@@ -135,11 +135,12 @@ public final class Scheduler {
         if (isSequel || pending.containsKey(request.name())) {
             lookout.lookNow(now);
         }
+        precedence.arrived(request.priority());
         precedence.tick(going(), now);
         dispatch(null);
     }
 
-    /** A run is about to be planned. For a moment, lower runs leave it the processors that workers share with the leader. */
+    /** A run is about to be planned. For a moment, lower runs start no task on the processors that workers share with the leader. */
     public void expect(Priority priority, long nowMillis) {
         setTime(nowMillis);
         precedence.expect(priority, now);

@@ -21,7 +21,7 @@ class HeldReportsTest {
                 worker.jobs.getFirst(), new TaskReport(0, List.of(), List.of(), List.of()), 150, worker.nowMillis);
 
         assertThat(worker.reports).singleElement().isInstanceOfSatisfying(Report.Several.class, several -> {
-            assertThat(several.reports()).hasSize(2).first().isEqualTo(new Report.Started("run", 7, 0, 0, 150));
+            assertThat(several.reports()).hasSize(2).first().isEqualTo(new Report.Started("run", 7, 0, 0, 150, false));
             assertThat(several.reports().getLast()).isInstanceOf(Report.Finished.class);
         });
     }
@@ -31,12 +31,12 @@ class HeldReportsTest {
         ScriptedWorker worker = started(Topology.GRID);
         worker.pass(250);
 
-        assertThat(worker.reports).containsExactly(new Report.Started("run", 7, 0, 0, 200));
+        assertThat(worker.reports).containsExactly(new Report.Started("run", 7, 0, 0, 200, false));
     }
 
     @Test
     void aSmallClusterReportsItAtOnce() {
-        assertThat(started(Topology.FLAT).reports).containsExactly(new Report.Started("run", 7, 0, 0, 0));
+        assertThat(started(Topology.FLAT).reports).containsExactly(new Report.Started("run", 7, 0, 0, 0, false));
     }
 
     private static ScriptedWorker started(Topology topology) {

@@ -107,7 +107,7 @@ final class ScriptedCluster implements Effects {
     }
 
     void start(Given attempt) {
-        report(attempt.worker(), new Report.Started(request.name(), attempt.attempt(), 0, 0, 0));
+        report(attempt.worker(), new Report.Started(request.name(), attempt.attempt(), 0, 0, 0, false));
     }
 
     void store(Given attempt) {

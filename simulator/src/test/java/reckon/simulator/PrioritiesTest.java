@@ -33,12 +33,27 @@ class PrioritiesTest {
         assertThat(tonight.seconds).isBetween(0.0, 1.15 * alone.seconds);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1, NORMAL, NORMAL", "4, 1, HIGH, NORMAL", "4, 2, LOW, HIGH", "40, 8, NORMAL, NORMAL"})
+    void smallRunsPassLongTasksAndCancelNone(int machines, int slots, Priority small, Priority large) {
+        Simulation busy = cluster(machines, slots);
+        Submission night = busy.submit(twoStages(3 * machines * slots, 20), false, TaskModel.SERIES, Terms.of(large));
+        List<Submission> passing = new ArrayList<>();
+        for (int second = 0; second < 60; second++) {
+            busy.events.runUntil(() -> false, 1);
+            passing.add(busy.submit(twoStages(2, 0.02), true, TaskModel.SERIES, Terms.of(small)));
+        }
+        assertThat(busy.finish(1000)).isTrue();
+        assertThat(passing).allSatisfy(run -> assertThat(run.seconds).isBetween(0.0, 2.0));
+        assertThat(night.timeline).noneMatch(attempt -> attempt.note().contains("gave way"));
+    }
+
     @Test
-    void aSmallHighRunLeavesTheOtherWorkersAlone() {
+    void aHighRunThatIsNotSmallLeavesTheOtherWorkersAlone() {
         Simulation busy = cluster(40, 2);
         Submission heavy = busy.submit(twoStages(80, 30), false);
         busy.events.runUntil(() -> false, 10);
-        busy.submit(twoStages(1, 0.5), true, TaskModel.SERIES, HIGH);
+        busy.submit(twoStages(1, 1.5), true, TaskModel.SERIES, HIGH);
         assertThat(busy.finish(1000)).isTrue();
         assertThat(heavy.timeline.stream().filter(attempt -> attempt.note().contains("gave way")))
                 .hasSizeBetween(1, 8);
