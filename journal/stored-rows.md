@@ -65,7 +65,7 @@ Looking for the rows took 2 to 3.6 s of that, mostly for hashing a name for each
 
 - Admission still takes its sample from eight files. That overlaps binding, and was mostly waited for under 0.1 s, once for 0.8 s. Its places move with every late file, so stored samples would miss at the close.
 - CSV's verdict on a line that may be a total or a note depends on the rows that pass around it, and so on the filter and the split. Stored rows keep the verdict of the scan that stored them. Refusing to store
-  such files would have shut out every file with a trailer.
+  such files would have shut out every file with a trailer. [That was a wrong answer](bugs/stored-rows-hid-a-total.md), and they are now shut out.
 - Stored rows move splits, so the last bits of a statistic over a window's frame can differ, as between any two plans.
 - The hard night gains only facts. Partitioned rows and an early dedup were not tried.
 

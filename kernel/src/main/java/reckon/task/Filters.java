@@ -180,29 +180,6 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
         };
     }
 
-    /** The same filter. If it {@link RowFilter#comesLater}, the action runs whenever it is asked to excuse a row. */
-    static RowFilter watched(RowFilter filter, Runnable onExcuse) {
-        return !filter.comesLater()
-                ? filter
-                : new RowFilter() {
-                    @Override
-                    public List<Column> columns() {
-                        return filter.columns();
-                    }
-
-                    @Override
-                    public int select(Batch batch, int[] selected) {
-                        onExcuse.run();
-                        return filter.select(batch, selected);
-                    }
-
-                    @Override
-                    public boolean comesLater() {
-                        return true;
-                    }
-                };
-    }
-
     /** Copies only the columns that are still to be tested. The others are {@link Deferred}. */
     static BatchStream apply(List<RowFilter> filters, BatchStream input, List<Column> layout, List<Column> wanted) {
         if (filters.isEmpty()) {

@@ -11,7 +11,6 @@ import reckon.input.store.PageCache;
 import reckon.input.stored.RowKeeper;
 import reckon.input.stored.StoredScan;
 import reckon.plan.Column;
-import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Scanned;
 import reckon.plan.Source;
@@ -77,7 +76,7 @@ final class TaskScan implements BatchStream {
                 new RowKeeper.Limits(LEAST_SAVING, task.budget().limitBytes() / 2),
                 this::judge);
         keeper = own;
-        Scanner all = open(splits, use.columns(), Lists.map(filters, filter -> Filters.watched(filter, own::stop)));
+        Scanner all = open(splits, use.columns(), filters);
         all.tell(own);
         return Streams.pick(all, use.columns(), layout);
     }

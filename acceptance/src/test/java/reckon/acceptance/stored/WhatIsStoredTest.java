@@ -1,10 +1,12 @@
 package reckon.acceptance.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -12,16 +14,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.planner.InProcess;
+import reckon.input.stored.StoredFiles;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.Rel;
-import reckon.plan.ShelfHints;
-import reckon.plan.StagePlan;
+import reckon.plan.Source;
 import reckon.planner.PlanOptions;
 import reckon.planner.driver.Planner;
+import reckon.planner.driver.Rewriter;
+import reckon.planner.stage.Planned;
 import reckon.task.LocalExecution;
 import reckon.task.MemorySplit;
+import reckon.task.Preparation;
 import reckon.work.MemoryShelves;
 import reckon.work.Scope;
+import reckon.work.Shelf;
 
 /** An ordinary run stores only what any other run may take for the whole of the stable scan. */
 class WhatIsStoredTest {
@@ -33,6 +40,7 @@ class WhatIsStoredTest {
             """;
 
     private final MemoryShelves store = new MemoryShelves();
+    private final Shelf shelf = store.shelf(Scope.of("", "UTC"));
     private Path folder;
     private InProcess engine;
 
@@ -54,11 +62,8 @@ class WhatIsStoredTest {
                 SELECT i AS id, (hash(i) % 5000)::INT AS shop, (hash(i, 2) % 300)::INT AS tick, md5(i::VARCHAR) AS note
                 FROM range(400000) t(i)""");
 
-        StagePlan sieved = run(RANKED + "WHERE shop IN (SELECT shop FROM 'chosen/*.parquet');");
-        assertThat(sieved.stages().stream()
-                        .flatMap(stage -> stage.steps().stream())
-                        .flatMap(step -> step.body().operators()))
-                .anyMatch(Rel.Sieve.class::isInstance);
+        InProcess.Run sieved = run(RANKED + "WHERE shop IN (SELECT shop FROM 'chosen/*.parquet');");
+        assertThat(sieved.uses(Rel.Sieve.class)).isTrue();
         assertThat(store.objects()).isEmpty();
 
         run(RANKED + ";");
@@ -94,20 +99,51 @@ class WhatIsStoredTest {
         assertThat(store.objects()).isNotEmpty();
     }
 
-    private StagePlan run(String sql) {
+    /** A scan tests only its first few suspects. For the reader of kind 7 alone, the true total is the first. */
+    @Test
+    void norALineThatANarrowerScanWouldRefuse() throws IOException {
+        String records = IntStream.range(0, 1000)
+                .mapToObj(row -> "depot-%d,%d,1\n".formatted(row, row % 50))
+                .collect(Collectors.joining());
+        Files.writeString(
+                Files.createDirectories(engine.input()).resolve("a.csv"),
+                "depot,kind,kg\n" + records + "Total Oil,8,3\n".repeat(5) + records + "Total,7,2000\n" + records);
+        String sql = """
+                CREATE TABLE sevens AS SELECT sum(kg) FROM read_csv('a.csv', header = true) WHERE kind = 7;
+                CREATE TABLE eights AS SELECT sum(kg) FROM read_csv('a.csv', header = true) WHERE kind = 8;
+                """;
+        String refusal = "line 2007: 'Total,7,2000' is the total of the lines above it";
+        assertThatThrownBy(() -> run(sql)).hasMessageContaining(refusal);
+
+        prepare(sql);
+        assertThatThrownBy(() -> run(sql)).hasMessageContaining(refusal);
+    }
+
+    private void prepare(String sql) {
         Depots.awaitTick();
-        StagePlan plan = engine.bound(
-                sql,
-                (pipeline, statistics) -> Planner.plan(
-                                pipeline.withSources(
-                                        Lists.map(pipeline.sources(), source -> source.withHints(ShelfHints.NONE))),
-                                statistics,
-                                OPTIONS)
-                        .plan());
-        try (LocalExecution execution = new LocalExecution(
-                folder.resolve("worker"), 1, MemorySplit.of(1L << 30, 1), _ -> store.shelf(Scope.of("", "UTC")))) {
-            var _ = execution.run(plan, engine.input(), folder.resolve("out-" + System.nanoTime()));
+        for (Source source :
+                engine.bound(sql, (bound, _) -> Rewriter.withStableScans(bound).sources())) {
+            List<Integer> files =
+                    IntStream.range(0, source.files().size()).boxed().toList();
+            var _ = Preparation.store(shelf, engine.input().toString(), source, files, folder, 1 << 28, () -> false);
         }
-        return plan;
+    }
+
+    private InProcess.Run run(String sql) {
+        Depots.awaitTick();
+        Planned planned = engine.bound(sql, (bound, statistics) -> {
+            Pipeline pipeline = Rewriter.withStableScans(bound);
+            List<Source> hinted = Lists.map(
+                    pipeline.sources(),
+                    source -> source.withHints(
+                            StoredFiles.find(shelf, engine.input().toString(), source)
+                                    .hints()));
+            return Planner.plan(pipeline.withSources(hinted), statistics, OPTIONS);
+        });
+        Path output = folder.resolve("out-" + System.nanoTime());
+        try (LocalExecution execution =
+                new LocalExecution(folder.resolve("worker"), 1, MemorySplit.of(1L << 30, 1), _ -> shelf)) {
+            return new InProcess.Run(planned, execution.run(planned.plan(), engine.input(), output), output);
+        }
     }
 }

@@ -23,11 +23,14 @@ final class Additions {
     private final BitSet passed;
     private final boolean startsFile;
     private final boolean mayEndFile;
+    private final Runnable doubt;
 
     /** By column, how often the records have each text. They are the rows that have passed, or all if none has. */
     private final Map<Integer, Map<String, Long>> counts = new HashMap<>();
 
-    Additions(Records records, int columns, BitSet passed, boolean startsFile, boolean mayEndFile) {
+    /** @param doubt is run when a line is judged by the others */
+    Additions(Records records, int columns, BitSet passed, boolean startsFile, boolean mayEndFile, Runnable doubt) {
+        this.doubt = doubt;
         this.records = records;
         this.columns = columns;
         this.passed = passed;
@@ -41,6 +44,7 @@ final class Additions {
         if (EndLines.isAlone(fields) || EndLines.DASHES.test(all)) {
             return true;
         }
+        doubt.run();
         IntPredicate isOdd = column -> isOdd(column, fields.get(column));
         boolean hasGap = IntStream.range(0, columns)
                 .filter(at -> fields.get(at).isEmpty())

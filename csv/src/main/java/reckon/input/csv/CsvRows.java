@@ -52,6 +52,8 @@ final class CsvRows implements RejectRows.Finder {
     /** What comes before the range counts as one. */
     private long windowsWithRows;
 
+    private boolean hasDoubts;
+
     /** @param rejected is told of each reject once */
     CsvRows(
             TextFile file,
@@ -69,8 +71,8 @@ final class CsvRows implements RejectRows.Finder {
         long start = range.start() == 0 ? text.skip(dialect.firstRecord()) : range.start();
         records = new Records(
                 dialect, new TextBuffer(text, start, file.isPlain() ? range.length() : Integer.MAX_VALUE), bad);
-        ends = new EndLines(file, dialect, records);
-        subtotals = new Subtotals(file, dialect, records);
+        ends = new EndLines(file, dialect, records, this::doubt);
+        subtotals = new Subtotals(file, dialect, records, this::doubt);
         windowsWithRows = range.start() == 0 ? 0 : 1;
         List<CsvColumn> columns = dialect.columns();
         for (StoredColumn each : wanted) {
@@ -139,8 +141,8 @@ final class CsvRows implements RejectRows.Finder {
     private void checkDropped() {
         if (!checkedIfDropped.isEmpty() && passed.cardinality() < records.rows()) {
             int[] dropped = droppedRows();
-            Additions additions =
-                    new Additions(records, dialect.columns().size(), passed, windowsWithRows == 1, endsFile);
+            Additions additions = new Additions(
+                    records, dialect.columns().size(), passed, windowsWithRows == 1, endsFile, this::doubt);
             checkedIfDropped.forEach(reader -> reader.read(dropped, dropped.length, (row, record) -> {
                 if (!additions.has(row)) {
                     fail(
@@ -201,13 +203,23 @@ final class CsvRows implements RejectRows.Finder {
             return;
         }
         subtotals.among(rows, count, kept).ifPresent(this::fail);
-        SecondTable.among(records, dialect, rows, count, kept).ifPresent(this::fail);
+        SecondTable.among(records, dialect, rows, count, kept, this::doubt).ifPresent(this::fail);
         if (windowsWithRows == 1) {
             ends.seeFirst(rows, count, kept);
         }
         if (endsFile) {
             ends.seeLast(rows, count, kept);
         }
+    }
+
+    /** A line looks like no record, and what becomes of it depends on the filters, or on where the range and its windows begin. */
+    private void doubt() {
+        hasDoubts = true;
+    }
+
+    @Override
+    public boolean hasDoubts() {
+        return hasDoubts;
     }
 
     private void convertRest(int[] rows, int count, ColumnReader.Misfits misfits) {

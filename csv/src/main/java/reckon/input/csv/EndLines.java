@@ -40,19 +40,23 @@ final class EndLines {
             .asMatchPredicate();
     static final Predicate<String> HAS_DIGIT = Pattern.compile("\\d").asPredicate();
 
-    /** @param passed whether no filter drops it */
-    private record Line(BadRecord record, List<String> fields, BooleanSupplier passed) {}
+    /** @param kept whether the later steps keep it; null if the scan's own filters drop it */
+    private record Line(
+            BadRecord record, List<String> fields, @Nullable BooleanSupplier kept) {}
 
     private final TextFile file;
     private final CsvDialect dialect;
     private final Records records;
+    private final Runnable doubt;
     private List<Line> first = List.of();
     private List<Line> last = List.of();
 
     /** The last lines before the window, if that has too few of its own. */
     private List<Line> before = List.of();
 
-    EndLines(TextFile file, CsvDialect dialect, Records records) {
+    /** @param doubt is run at each line that a later step, or the neighbours that it happens to have kept, may excuse */
+    EndLines(TextFile file, CsvDialect dialect, Records records, Runnable doubt) {
+        this.doubt = doubt;
         this.file = file;
         this.dialect = dialect;
         this.records = records;
@@ -72,8 +76,8 @@ final class EndLines {
         }
     }
 
-    private static IntFunction<BooleanSupplier> passing(int[] rows, int count, Kept kept) {
-        return row -> Arrays.binarySearch(rows, 0, count, row) >= 0 ? kept.row(row) : () -> false;
+    private static IntFunction<@Nullable BooleanSupplier> passing(int[] rows, int count, Kept kept) {
+        return row -> Arrays.binarySearch(rows, 0, count, row) >= 0 ? kept.row(row) : null;
     }
 
     /** To be called at each window with rows. */
@@ -83,15 +87,15 @@ final class EndLines {
                 : List.of();
         last = List.of();
         if (!before.isEmpty()) {
-            keepLast(_ -> () -> false);
+            keepLast(_ -> null);
         }
     }
 
-    private void keepLast(IntFunction<BooleanSupplier> passed) {
+    private void keepLast(IntFunction<@Nullable BooleanSupplier> passed) {
         last = Lists.join(before, lines(Math.max(0, records.rows() - NEIGHBOURS), records.rows(), passed));
     }
 
-    private List<Line> lines(int from, int to, IntFunction<BooleanSupplier> passed) {
+    private List<Line> lines(int from, int to, IntFunction<@Nullable BooleanSupplier> passed) {
         return IntStream.range(from, to)
                 .mapToObj(row -> new Line(
                         records.describe(row, "", ""),
@@ -111,10 +115,21 @@ final class EndLines {
     }
 
     private Optional<BadRecord> faultOf(List<Line> lines, int row, boolean atTop) {
-        BadRecord record = lines.get(row).record;
-        return Optional.ofNullable(kindOf(lines, row, atTop))
-                .filter(_ -> lines.get(row).passed.getAsBoolean())
-                .map(kind -> refusal(record, kind));
+        Line line = lines.get(row);
+        BooleanSupplier kept = line.kept;
+        if (kept == null) {
+            return Optional.empty();
+        }
+        String kind = kindOf(lines, row, atTop);
+        if (kind != null || (!atTop && mayBeNote(line.fields))) {
+            doubt.run();
+        }
+        return kind != null && kept.getAsBoolean() ? Optional.of(refusal(line.record, kind)) : Optional.empty();
+    }
+
+    private boolean mayBeNote(List<String> fields) {
+        return (isAlone(fields) && SENTENCE.test(fields.getFirst()))
+                || (LABEL.test(fields.getFirst()) && !isFull(fields));
     }
 
     static BadRecord refusal(BadRecord record, String kind) {
@@ -151,8 +166,7 @@ final class EndLines {
         if (isAlone(fields) && all.matches("(?s).+ .+ .+") && row > 1 && gapAbove(lines, row) > gapAbove(lines, 1)) {
             return "a note below the table";
         }
-        if (((isAlone(fields) && SENTENCE.test(all)) || (LABEL.test(fields.getFirst()) && !isFull(fields)))
-                && near.stream().allMatch(other -> CODE.test(other.getFirst()))) {
+        if (mayBeNote(fields) && near.stream().allMatch(other -> CODE.test(other.getFirst()))) {
             return "a note or a total, since the records near it start with a code";
         }
         return atTop && row == 0 && !HAS_DIGIT.test(all) && hasUnits(fields, near)

@@ -19,18 +19,27 @@ final class SecondTable {
 
     private SecondTable() {}
 
-    /** @param rows those of the window that have passed the filters */
-    static Optional<BadRecord> among(Records records, CsvDialect dialect, int[] rows, int count, Kept kept) {
+    /**
+     * @param rows those of the window that have passed the filters
+     * @param doubt is run at each such line, which only its neighbours or a later step can then excuse
+     */
+    static Optional<BadRecord> among(
+            Records records, CsvDialect dialect, int[] rows, int count, Kept kept, Runnable doubt) {
         int[] belowBlank = records.belowBlank();
         List<String> names = belowBlank.length == 0 ? List.of() : RepeatedHeader.namesOf(dialect);
-        return Arrays.stream(belowBlank)
+        int[] suspects = Arrays.stream(belowBlank)
+                .filter(row -> !names.isEmpty()
+                        && Arrays.binarySearch(rows, 0, count, row) >= 0
+                        && isHeader(records, row, names))
+                .toArray();
+        if (suspects.length > 0) {
+            doubt.run();
+        }
+        return Arrays.stream(suspects)
                 // Some writers put a blank line below every record.
                 .filter(row -> row > 0
-                        && !names.isEmpty()
                         && Arrays.binarySearch(belowBlank, row - 1) < 0
-                        && Arrays.binarySearch(belowBlank, row + 1) < 0)
-                .filter(row -> Arrays.binarySearch(rows, 0, count, row) >= 0
-                        && isHeader(records, row, names)
+                        && Arrays.binarySearch(belowBlank, row + 1) < 0
                         && kept.row(row).getAsBoolean())
                 .mapToObj(row -> EndLines.refusal(
                         records.describe(row, "", ""),

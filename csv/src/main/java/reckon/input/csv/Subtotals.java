@@ -51,11 +51,14 @@ final class Subtotals {
     private final TextFile file;
     private final CsvDialect dialect;
     private final Records records;
+    private final Runnable doubt;
     private int tests;
     private int looks;
     private long bytesReadAgain;
 
-    Subtotals(TextFile file, CsvDialect dialect, Records records) {
+    /** @param doubt is run at each suspect, and when it stops looking for them */
+    Subtotals(TextFile file, CsvDialect dialect, Records records, Runnable doubt) {
+        this.doubt = doubt;
         this.file = file;
         this.dialect = dialect;
         this.records = records;
@@ -101,9 +104,12 @@ final class Subtotals {
         List<String> fields = EndLines.fieldsOf(records, row, dialect.columns().size());
         TotalsLine totals = new TotalsLine(fields, dialect);
         if (!totals.isSuspect()) {
-            looks++;
+            if (++looks == MOST_LOOKS) {
+                doubt.run();
+            }
             return false;
         }
+        doubt.run();
         Matcher label = SURE_LABEL.matcher(fields.getFirst());
         if (label.matches()
                 && fields.contains("")

@@ -30,6 +30,14 @@ public interface FileRows extends AutoCloseable {
     /** Fails if one of these rows of the window has a value that must fit its type, read or not, and does not, or is no record. */
     default void check(int[] rows, int count, Kept kept) {}
 
+    /**
+     * Whether it has let a line pass that a scan with other filters, or of other pieces, might refuse. It is known after the last
+     * window.
+     */
+    default boolean hasDoubts() {
+        return false;
+    }
+
     /** The rows that are in no window, since their bounds show that none of them is wanted. */
     default long skippedRows() {
         return 0;

@@ -130,6 +130,11 @@ final class OpenSplit implements FileRows {
     }
 
     @Override
+    public boolean hasDoubts() {
+        return stored.hasDoubts();
+    }
+
+    @Override
     public long skippedRows() {
         return stored.skippedRows();
     }

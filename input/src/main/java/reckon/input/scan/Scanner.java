@@ -32,8 +32,12 @@ public final class Scanner implements BatchStream {
         /** @param inputRows those of the split that have been read or skipped so far */
         void rows(Split split, Batch batch, long inputRows);
 
-        /** The split has been read to its end without a fault. */
-        void finished(Split split, FileRead read, long inputRows);
+        /**
+         * The split has been read to its end without a fault.
+         *
+         * @param hasDoubts whether another scan might have found one, as {@link reckon.input.format.FileRows#hasDoubts}
+         */
+        void finished(Split split, FileRead read, long inputRows, boolean hasDoubts);
     }
 
     private final SplitQueue splits;
@@ -163,7 +167,7 @@ public final class Scanner implements BatchStream {
         }
         if (rows == 0) {
             if (listener != null) {
-                listener.finished(split.split(), reads.getLast(), rowsOfSplit + split.skippedRows());
+                listener.finished(split.split(), reads.getLast(), rowsOfSplit + split.skippedRows(), split.hasDoubts());
             }
             rowsOfSplit = 0;
             skippedRows += split.skippedRows();

@@ -29,7 +29,7 @@ public final class RowKeeper implements Scanner.Listener {
         TOO_YOUNG,
         /** Its rows would save too little, or do not fit in memory. */
         TOO_LARGE,
-        /** A step after the scan had to excuse a line, or the file has copies. */
+        /** Another scan might refuse one of its lines, or the file has copies. */
         UNFIT
     }
 
@@ -86,7 +86,7 @@ public final class RowKeeper implements Scanner.Listener {
         }
     }
 
-    /** The scan may have passed a line only because of what this run does with it, in any split that is still open. */
+    /** It keeps no further split. */
     public void stop() {
         hasStopped = true;
     }
@@ -97,9 +97,9 @@ public final class RowKeeper implements Scanner.Listener {
     }
 
     @Override
-    public void finished(Split split, FileRead read, long inputRows) {
+    public void finished(Split split, FileRead read, long inputRows, boolean hasDoubts) {
         long readBytes = ReadHash.bytesOf(read);
-        Verdict verdict = judge(split, read, readBytes);
+        Verdict verdict = hasDoubts ? Verdict.UNFIT : judge(split, read, readBytes);
         byte[] entry = verdict == Verdict.STORED ? new StoredSplit(inputRows, read, pages).encode() : new byte[0];
         if (verdict == Verdict.STORED) {
             bundle.add(
