@@ -53,3 +53,14 @@ On a quiet machine of 32 EPYC cores, 0.15.0 and c6d167b0 took turns for three ro
 
 The medians are 4% to 5% higher, and all lie within 0.15.0's range or at its end. Three rounds cannot tell that from noise, nor which change would have cost it.
 Other pipelines were not timed, though `common_subexpressions` is now off in DuckDB, and rounded quotients [cost more](exact-cents.md).
+
+## The new modules cost the main job nothing
+
+Three rounds had left open whether 0.16.0 was 4% slower. So `reckon bench --events 1e8 --seed 5527 --workers 2 --slots 4 --cores 8 --runs 3` ran six times for each release in turn, on an idle AMD EPYC. All tables equalled the reference's.
+
+| Seconds: median, least and most | First run | Second | Third |
+|---|---|---|---|
+| 0.15.0, before the modules were split | 3.49, 3.18 to 3.69 | 2.70, 2.35 to 2.80 | 2.43, 2.06 to 2.51 |
+| 0.16.0, after it | 3.59, 3.30 to 3.75 | 2.58, 2.47 to 2.70 | 2.43, 2.23 to 2.51 |
+
+`ModuleBoundariesTest` plants a circle among its own classes. We also put one into the product, from `plan` to `plan.cost`, and it failed with both names.
