@@ -89,9 +89,14 @@ public record Route(
                 || path.pattern().equals("/v1/explain");
     }
 
-    /** Whether its answer may confirm a change to the ledger. A repair of the coordinators has guards of its own. */
-    public boolean changesTheLedger() {
-        return method.equals("POST") && !readsRuns() && !path.pattern().startsWith("/v1/coordinators/");
+    /**
+     * Whether its answer may confirm a change to the ledger. A list does so to one whose command had an unknown outcome. A repair of
+     * the coordinators has guards of its own.
+     */
+    public boolean confirmsChanges() {
+        return method.equals("POST")
+                ? !readsRuns() && !path.pattern().startsWith("/v1/coordinators/")
+                : path.pattern().matches("/v1/(tokens|projects|indexes)");
     }
 
     public Route with(Function<Request, Optional<?>> other) {

@@ -246,6 +246,10 @@ record CoordinatorApi(
         leader.publisher().requireUpToDate();
         // Its client would wait for a run that does nothing more.
         run.filter(leader.publisher()::withholdsFailureOf).ifPresent(leader.publisher()::requireRecordOf);
+        if (run.filter(found -> found.isTrial() && !found.state().isUndecided()).isPresent()) {
+            // The warehouse has no record of its end.
+            majority.secure();
+        }
         return run.map(leader.views()::status);
     }
 

@@ -154,7 +154,7 @@ public final class CoordinatorNode implements AutoCloseable {
         TokenApi tokens = new TokenApi(majority, config.credentials().token(), leader);
         routes.addAll(tokens.routes());
         routes.replaceAll(route ->
-                route.readsRuns() ? confirmed(route, leader) : route.changesTheLedger() ? secured(route) : route);
+                route.readsRuns() ? confirmed(route, leader) : route.confirmsChanges() ? secured(route) : route);
         api = new ApiServer(config.address(), config.credentials(), routes, tokens);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
     }
@@ -174,11 +174,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     /** A repeat may find its work done, and not yet safe. So every answer waits, whatever its request has changed. */
     private Route secured(Route route) {
-        return route.with(request -> {
-            Optional<?> answer = route.handler().apply(request);
-            majority.secure();
-            return answer;
-        });
+        return route.with(request -> majority.securely(() -> route.handler().apply(request)));
     }
 
     private static Thread startRehearsal(Path folder, IOConsumer<Path> rehearsal) {

@@ -183,6 +183,8 @@ final class Consensus {
         List<Entry> tail = log.subList(safe + (int) (keptShare * (log.size() - safe)), log.size());
         List<Command> lost = Lists.map(tail, Entry::command);
         tail.clear();
+        // Runs are numbered by their decisions, so an old leader may take a new run for one that it has seen fail.
+        index = log.getLast().index();
         ledger = new LedgerState();
         log.forEach(entry -> ledger.apply(entry.index(), entry.term(), entry.command()));
         simulation.promises.goBackTo(ledger.view());

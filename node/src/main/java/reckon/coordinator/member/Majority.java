@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.api.NotLeaderException;
 import reckon.ledger.Command;
@@ -131,6 +132,20 @@ public final class Majority {
     /** Blocks until nothing that this leader has applied so far can be lost without an operator. */
     public void secure() {
         var _ = replyOf(ledger.secure(TIMEOUT).join());
+    }
+
+    /**
+     * Gives the work's answer once it rests on nothing that can be lost. If the others have gone on without this member
+     * meanwhile, what the work saw may be gone, although the member leads again and all that it has now is safe.
+     */
+    public <T> T securely(Supplier<T> work) {
+        int era = read(LedgerView::era);
+        T answer = work.get();
+        secure();
+        if (read(LedgerView::era) != era) {
+            throw notLeader("the other coordinators have gone on without " + self + " meanwhile");
+        }
+        return answer;
     }
 
     private Reply replyOf(Outcome outcome) {

@@ -14,6 +14,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.coordinator.member.Majority;
 import reckon.api.NotLeaderException;
 import reckon.commit.Recovery;
 import reckon.coordinator.Keeper;
@@ -272,6 +273,33 @@ class CustodyTest {
             old.recover(false);
             assertThat(old.run("unwanted").state()).isEqualTo(Run.State.FAILED);
             assertThat(old.bill("unwanted")).isEqualTo(3);
+        }
+    }
+
+    /** The others may have gone on without its failure, and on S3 those files may be published by now. */
+    @Test
+    void aFormerLeaderKeepsTheFilesOfARunThatItHasFailed() throws Exception {
+        Keeper keeper = founding("ledger");
+        try (Housekeeping stale = new Housekeeping(keeper.majority, keeper.warehouse, keeper.publisher)) {
+            Path staged;
+            try (keeper) {
+                keeper.bill("monday");
+                String runId = keeper.admit("open");
+                staged = Files.createDirectories(root.resolve("warehouse.staging/" + runId));
+                keeper.majority.require(new Command.Fail(runId, keeper.term, 0, "A bad row", ""));
+            }
+            assertThatThrownBy(stale::collect).isInstanceOf(NotLeaderException.class);
+            assertThat(staged).exists();
+        }
+    }
+
+    @Test
+    void nothingIsConfirmedThatWasDoneBeforeTheOthersWentOn() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            Majority majority = keeper.majority;
+            assertThatThrownBy(() -> majority.securely(() -> majority.apply(new Command.BeginEra(1))))
+                    .isInstanceOf(NotLeaderException.class);
+            assertThat(majority.securely(() -> keeper.admit("later"))).isNotEmpty();
         }
     }
 
