@@ -25,6 +25,11 @@ import reckon.protocol.Topology;
 
 /** An attempt with all of its input. While it executes, only the thread that executes it adds output. */
 public final class Job {
+    private static final long LEAST_COSTLY_MILLIS = 1_000;
+
+    /** A twentieth of what one connection to a store carries, as in the price of a checkpoint. */
+    private static final long COSTLY_BYTES_A_MILLISECOND = 4_000;
+
     /** What the attempt has sent to one partition. */
     private static final class Draft {
         final List<Page> pages = new ArrayList<>(1);
@@ -239,10 +244,18 @@ public final class Job {
                                 .sum())
                         .toArray();
         boolean forgets = assign.push()
-                && edges.stream().anyMatch(edge -> shape.edges().get(edge).forgets());
+                && edges.stream().anyMatch(edge -> shape.edges().get(edge).forgets())
+                && !isCostly(millis, output);
         output.result =
                 new Result(attempt(), stage(), task(), millis, report, made, seen, peaks, countRemote(), !forgets);
         return output;
+    }
+
+    /** Its edges were streamed by an estimate. Little output of long work is kept anyway, so that it can be stored. */
+    private static boolean isCostly(long millis, Output output) {
+        return millis >= LEAST_COSTLY_MILLIS
+                && output.blocks().stream().mapToLong(block -> block.bytes).sum()
+                        <= millis * COSTLY_BYTES_A_MILLISECOND;
     }
 
     private Optional<Result.Peak> peakOf(int edge) {

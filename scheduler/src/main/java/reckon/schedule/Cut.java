@@ -71,11 +71,14 @@ final class Cut {
         return Math.max(0, (double) result.millis() - sparedBytes / SLOW_FETCH_BYTES_A_MILLISECOND);
     }
 
-    /** A streamed edge has forgotten its blocks. */
+    /** On a streamed edge only costly tasks still have their blocks. */
     private boolean mayBeStored(StageState stage) {
         return stage.named != null
-                && stage.shape.outputs().stream()
-                        .noneMatch(edge -> run.edge(edge).forgets());
+                && (stage.shape.outputs().stream()
+                                .noneMatch(edge -> run.edge(edge).forgets())
+                        || stage.tasks.stream()
+                                .allMatch(
+                                        task -> task.finished == null || task.stored != null || task.finished.whole()));
     }
 
     /** Those that are worth it, and that a run which began now would read. The latest come first. */

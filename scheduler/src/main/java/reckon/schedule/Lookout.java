@@ -15,6 +15,10 @@ final class Lookout {
     private final StoredWork work;
     private final long firstMillis;
     private boolean hasLooked;
+
+    /** A store that is away looks like an empty one. */
+    private boolean mayHaveMissed;
+
     private long dueMillis = NEVER;
     private boolean isLooking;
     private StoredWork.@Nullable Found found;
@@ -43,17 +47,26 @@ final class Lookout {
         if (!hasLooked && run.now >= firstMillis && run.workedMillis() >= FIRST_LOOK_MILLIS) {
             dueMillis = run.now;
         }
+        if (mayHaveMissed && run.hasStoredWork) {
+            // The run has stored something itself, so the store answers now.
+            mayHaveMissed = false;
+            lookAgain(run.now);
+        }
         lookIfDue(run.now);
     }
 
     private void lookIfDue(long now) {
         if (now >= dueMillis && !isLooking) {
             dueMillis = NEVER;
+            boolean isFirst = !hasLooked;
             hasLooked = true;
             isLooking = true;
             work.find(answer -> {
                 isLooking = false;
                 found = answer;
+                mayHaveMissed = isFirst
+                        && answer.stages().stream()
+                                .allMatch(stage -> stage.tasks().isEmpty());
             });
         }
     }

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Edge;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 
@@ -78,6 +80,32 @@ class CheckpointsTest {
         assertThat(lost.seconds()).isPositive();
         assertThat(lost.extraWorkOver(night().run())).isLessThan(0.05);
         assertThat(lost.figures().redoneSeconds()).isBetween(2.0, 25.0);
+    }
+
+    @Test
+    void costlyTasksAreStoredAlsoIfTheirEdgesAreStreamed() {
+        StagePlan kept = chain(4.5, 25_000_000);
+        var streamed = new StagePlan(
+                kept.sources(),
+                kept.stages(),
+                Lists.map(kept.edges(), edge -> edge.withMode(Edge.Mode.STREAM)),
+                kept.rounds(),
+                kept.tables());
+        Scenario lost = night(streamed)
+                .whenFinished(LAST_HEAVY, 7, (night, _) -> loseAll(night))
+                .run();
+        assertThat(lost.extraWorkOver(night(streamed).run())).isLessThan(0.05);
+    }
+
+    @Test
+    void theyAreFoundLaterIfTheStoreWasAwayAtFirst() {
+        Scenario lost = night().whenFinished(LAST_HEAVY, 7, (night, _) -> {
+                    loseAll(night);
+                    double backSeconds = night.simulation.events.seconds() + 5;
+                    night.simulation.shelf.fails = () -> night.simulation.events.seconds() < backSeconds;
+                })
+                .run();
+        assertThat(lost.extraWorkOver(night().run())).isLessThan(0.2);
     }
 
     @Test
