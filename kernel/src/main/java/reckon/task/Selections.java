@@ -143,6 +143,7 @@ record Selections(Task task, Operators operators) {
         List<Column> layout = Layouts.only(scan.columns(), wanted);
         TaskScan scanner = new TaskScan(task, scan, filters, layout);
         task.add(scanner);
+        scanner.begin();
         return Streams.pick(task.whileWanted(scanner), layout, wanted);
     }
 }

@@ -30,15 +30,15 @@ final class StepRunner {
         this.operators = new Operators(task);
     }
 
-    static Computed run(Attempt attempt, Slot slot, MemoryBudget budget, BroadcastCache broadcasts) {
-        Task task = new Task(attempt, slot, budget, broadcasts);
+    static Computed run(Attempt attempt, Seat seat, MemoryBudget budget, BroadcastCache broadcasts) {
+        Task task = new Task(attempt, seat, budget, broadcasts);
         StepRunner runner = new StepRunner(task);
         try (task) {
             return runner.runSteps();
         } catch (RuntimeException | Error e) {
             runner.discardFiles(e);
             if (!attempt.ports().isCancelled()) {
-                slot.closeDatabases();
+                task.takenSlot().ifPresent(Slot::closeDatabases);
             }
             // Whatever a cancelled attempt met, such as blocks that were dropped under it, must not fail the run.
             attempt.checkWanted();

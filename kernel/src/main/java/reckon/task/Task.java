@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,32 +19,46 @@ import reckon.work.Shelf;
 /** The state of a running attempt, which all of its operators share. Closing it frees what they still hold. */
 final class Task implements AutoCloseable {
     private final Attempt attempt;
-    private final Slot slot;
+    private final Seat seat;
     private final MemoryBudget budget;
     private final JoinRoom joinRoom;
     private final Sharing sharing;
     private final Steps steps;
     private final List<TaskScan> scans = new ArrayList<>();
     private final List<Numbering> numberings = new ArrayList<>();
+    private @Nullable Slot slot;
     private @Nullable String failedStep;
 
-    Task(Attempt attempt, Slot slot, MemoryBudget budget, BroadcastCache broadcasts) {
+    Task(Attempt attempt, Seat seat, MemoryBudget budget, BroadcastCache broadcasts) {
         this.attempt = attempt;
-        this.slot = slot;
+        this.seat = seat;
         this.budget = budget;
         // A join's rows pass through the heap, and the operators around it need some of DuckDB's memory.
-        this.joinRoom = new JoinRoom(Math.min(budget.limitBytes(), slot.duckBytes() * 2 / 3));
+        this.joinRoom = new JoinRoom(Math.min(budget.limitBytes(), seat.duckBytes() * 2 / 3));
         this.steps = new Steps(attempt.stage());
         this.sharing = new Sharing(attempt, steps, broadcasts);
-        slot.begin(attempt);
     }
 
     Attempt attempt() {
         return attempt;
     }
 
+    /** Waits for the task's turn. */
     Slot slot() {
+        if (slot == null) {
+            slot = seat.slot().get();
+            slot.begin(attempt);
+        }
         return slot;
+    }
+
+    Optional<Slot> takenSlot() {
+        return Optional.ofNullable(slot);
+    }
+
+    /** A folder that needs no slot. */
+    Path sharedScratch() {
+        return seat.scratch();
     }
 
     MemoryBudget budget() {
@@ -88,7 +103,7 @@ final class Task implements AutoCloseable {
     }
 
     HeldRows hold() {
-        return budget.hold(slot);
+        return budget.hold(slot());
     }
 
     Shelf shelf() {
@@ -148,7 +163,7 @@ final class Task implements AutoCloseable {
                         .map(TaskScan::scanned)
                         .map(scan -> attempt.stage().onlySamples() ? scan.asSample() : scan)
                         .toList(),
-                budget.spilledBytes() + slot.spilledBytes());
+                budget.spilledBytes() + slot().spilledBytes());
     }
 
     @Override
@@ -156,7 +171,7 @@ final class Task implements AutoCloseable {
         try (budget) {
             scans.forEach(TaskScan::close);
         } finally {
-            slot.end();
+            takenSlot().ifPresent(Slot::end);
         }
     }
 }

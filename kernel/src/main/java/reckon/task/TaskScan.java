@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,14 @@ final class TaskScan implements BatchStream {
                 .orElseGet(() -> open(splits, layout, filters));
     }
 
+    /** Asks for the files' first bytes, beside the stored rows, and waits for the task's turn. To be called once. */
+    void begin() {
+        if (scanner != null) {
+            scanner.fetchAhead(attempt.ports()::isEarly);
+        }
+        attempt.ports().awaitTurn();
+    }
+
     private BatchStream reusing(StableUse use, List<Split> splits) {
         Shelf shelf = task.shelf();
         List<Column> tested = Layouts.union(layout, Filters.reads(use.further()));
@@ -60,10 +69,19 @@ final class TaskScan implements BatchStream {
         StoredScan found =
                 new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested), mark);
         stored = found;
+        Supplier<BatchStream> rest =
+                () -> stores ? storing(shelf, use, found.rest(), mark) : open(found.rest(), layout, filters);
+        List<Split> foreseen = found.rest();
+        BatchStream ofForeseen = rest.get();
         return Streams.followedBy(
-                Filters.apply(use.further(), task.whileWanted(found), tested, layout),
-                Streams.lazy(
-                        () -> stores ? storing(shelf, use, found.rest(), mark) : open(found.rest(), layout, filters)));
+                Filters.apply(use.further(), task.whileWanted(found), tested, layout), Streams.lazy(() -> {
+                    if (found.rest().equals(foreseen)) {
+                        return ofForeseen;
+                    }
+                    // Some stored rows were damaged or gone.
+                    close();
+                    return rest.get();
+                }));
     }
 
     private BatchStream storing(Shelf shelf, StableUse use, List<Split> splits, Mark mark) {
@@ -71,7 +89,7 @@ final class TaskScan implements BatchStream {
                 shelf,
                 attempt.rootOf(scan.source()),
                 source,
-                task.slot().scratch(),
+                task.sharedScratch(),
                 mark,
                 new RowKeeper.Limits(LEAST_SAVING, task.budget().limitBytes() / 2),
                 this::judge);

@@ -25,7 +25,7 @@ class KeyPartsTest {
         Batch oneKey = new Batch(ROWS, List.of(new Vector.Longs(new long[ROWS], null)));
         Slot slot = new Slot(folder, 128 << 20);
         MemoryBudget budget = new MemoryBudget(16 << 20, _ -> {});
-        try (Task task = new Task(plans.anyAttempt(folder), slot, budget, new BroadcastCache(0))) {
+        try (Task task = new Task(plans.anyAttempt(folder), new Seat(slot), budget, new BroadcastCache(0))) {
             List<Integer> sizes = new ArrayList<>();
             for (HeldRows part : KeyParts.split(task, Batches.stream(List.of(oneKey)), new Canonical(key, key), 1)) {
                 Streams.forEach(part.take(), batch -> sizes.add(batch.rows()));

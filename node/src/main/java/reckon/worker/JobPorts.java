@@ -10,13 +10,13 @@ import reckon.plan.TaskPorts;
 import reckon.task.PagePacker;
 
 /** A job's blocks as the kernel sees them. */
-record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integer, PagePacker> packers)
+record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups, Map<Integer, PagePacker> packers)
         implements TaskPorts {
     /** A large edge has files of its own for so many runs of partitions, which go as their readers end if it is streamed. */
     private static final int BANDS = 8;
 
-    JobPorts(Job job, PageStore store) {
-        this(job, store, new HashMap<>(), new HashMap<>());
+    JobPorts(Job job, PageStore store, Turn turn) {
+        this(job, store, turn, new HashMap<>(), new HashMap<>());
     }
 
     /** An edge's pages are freed together. Each keeps the name, and a copy for each would double what the collector visits. */
@@ -26,11 +26,15 @@ record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integ
 
     @Override
     public Iterator<byte[]> receive(int edge) {
+        turn.await();
         return store.unpacked(job.pages(edge));
     }
 
     @Override
     public Map<Integer, Ahead> folded() {
+        if (isEarly() || !turn.comes()) {
+            return Map.of();
+        }
         Map<Integer, Ahead> ahead = new TreeMap<>();
         job.folded()
                 .forEach((fold, state) ->
@@ -40,6 +44,7 @@ record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integ
 
     @Override
     public void send(int edge, int partition, byte[] page, int rows) {
+        turn.await();
         byte[] kept = job.outgrowsMemory(edge)
                 ? packers.computeIfAbsent(edge, _ -> new PagePacker()).pack(page)
                 : page;
@@ -67,6 +72,16 @@ record JobPorts(Job job, PageStore store, Map<Integer, String> groups, Map<Integ
     @Override
     public boolean passes() {
         return job.passes();
+    }
+
+    @Override
+    public boolean isEarly() {
+        return turn.isAwaited();
+    }
+
+    @Override
+    public void awaitTurn() {
+        turn.await();
     }
 
     @Override

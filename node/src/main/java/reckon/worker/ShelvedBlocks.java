@@ -36,7 +36,7 @@ record ShelvedBlocks(PageStore pages, Path scratch) {
     }
 
     TaskReport restore(Job job, Order.Restore stored, Work work) {
-        var ports = new JobPorts(job, pages);
+        var ports = new JobPorts(job, pages, Turn.now());
         StoredStage.Pages sink = (output, partition, page) -> job.addStored(
                 output, partition, ports.keep(stored.stage().outputs().get(output), partition, page));
         return job.restoredAs(new StoredStage(Shelf.of(work.settings()), stored.stage())

@@ -34,6 +34,14 @@ public interface TaskPorts {
         return false;
     }
 
+    /** Whether it has begun before it has a slot. It may then ask a store for its bytes, and do no more. */
+    default boolean isEarly() {
+        return false;
+    }
+
+    /** Returns once it has a slot, as do the methods that move pages. It throws if the attempt is cancelled first. */
+    default void awaitTurn() {}
+
     /** Whether the attempt is no longer wanted. Any thread may ask. */
     boolean isCancelled();
 }

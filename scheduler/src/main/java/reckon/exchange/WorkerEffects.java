@@ -23,6 +23,12 @@ public interface WorkerEffects {
     /** To be answered with {@link WorkerCore#finished} or {@link WorkerCore#failed}, even if it is cancelled. */
     void execute(Job job);
 
+    /** The job waits for a slot, and may fetch its files meanwhile. {@link #execute} or {@link #dropEarly} follows. */
+    default void beginEarly(Job job) {}
+
+    /** The job is cancelled, and its pages are about to go. This is not answered. */
+    default void dropEarly(Job job) {}
+
     /** Beside the slots' jobs. To be answered with {@link WorkerCore#folded}. */
     void fold(FoldStep step);
 

@@ -14,8 +14,10 @@ import java.util.function.LongConsumer;
 final class EntryReader implements Iterator<Optional<byte[]>> {
     private static final int RANGE_BYTES = 2 << 20;
     private static final int GAP_BYTES = 64 << 10;
-    private static final long AHEAD_BYTES =
-            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 200);
+    /** A sixteenth of the heap, if every core has a task and its next. */
+    private static final long AHEAD_BYTES = Math.min(
+            64 << 20, Runtime.getRuntime().maxMemory() / 32 / Runtime.getRuntime().availableProcessors());
+
     private static final int MOST_REQUESTS = 32;
 
     private record Request(int bytes, Future<List<Optional<byte[]>>> entries) {}

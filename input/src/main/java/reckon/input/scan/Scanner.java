@@ -1,5 +1,6 @@
 package reckon.input.scan;
 
+import java.util.function.BooleanSupplier;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,6 +115,11 @@ public final class Scanner implements BatchStream {
     /** To be called before the first batch. */
     public void tell(Listener other) {
         listener = other;
+    }
+
+    /** Has a bucket's first bytes sent, and as many more as fit while there is time. To be called last before the first batch. */
+    public void fetchAhead(BooleanSupplier hasTime) {
+        splits.fetchAhead(hasTime);
     }
 
     /** The rows read or skipped so far, before any filter. */

@@ -1,5 +1,6 @@
 package reckon.input.scan;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -66,8 +67,19 @@ final class SplitQueue implements AutoCloseable {
 
     /** To be asked at every batch, since the window may have got room. */
     OpenSplit current() {
+        start(() -> false);
+        return started.getFirst();
+    }
+
+    void fetchAhead(BooleanSupplier hasTime) {
+        if (store.window().isPresent()) {
+            start(hasTime);
+        }
+    }
+
+    private void start(BooleanSupplier hasTime) {
         openAhead();
-        while (position + started.size() < splits.size() && (started.size() < 2 || wantsMore())) {
+        while (position + started.size() < splits.size() && (started.size() < 2 || wantsMore(hasTime))) {
             int index = position + started.size();
             try {
                 Opened opened = opening.isEmpty() ? open(index) : Parallel.await(opening.removeFirst());
@@ -76,12 +88,11 @@ final class SplitQueue implements AutoCloseable {
                 throw failure(index, e);
             }
         }
-        return started.getFirst();
     }
 
-    private boolean wantsMore() {
+    private boolean wantsMore(BooleanSupplier hasTime) {
         return !opening.isEmpty()
-                && opening.getFirst().isDone()
+                && (opening.getFirst().isDone() || hasTime.getAsBoolean())
                 && store.window().orElseThrow().hasRoom();
     }
 
