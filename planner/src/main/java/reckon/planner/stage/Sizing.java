@@ -44,6 +44,15 @@ final class Sizing {
 
     private static final double BLOCKS_SHARE_OF_MEMORY = 0.02;
 
+    /**
+     * Workers may be on their way. So however few there are, large work is cut finely enough for about 128 slots, in tasks
+     * whose fixed costs are still small.
+     */
+    private static final int SLOTS_TO_COME = 128;
+
+    private static final double USUAL_SCAN_TASK_SECONDS = 0.125;
+    private static final double USUAL_PARTITION_ROWS = 2_000_000;
+
     private static final int MOST_TASKS = 50_000;
     private static final int MOST_FORCED_TASKS = 64;
 
@@ -74,7 +83,7 @@ final class Sizing {
         }
         double work = rows * slowness;
         double worthTheirCost = Math.sqrt(work * ROW_SECONDS / PARTITION_SECONDS);
-        int forSpeed = Math.min(wholeWaves(Math.min(work / LEAST_ROWS_PER_TASK, worthTheirCost)), mostForSpeed());
+        int forSpeed = Math.min(wholeWaves(Math.min(work / LEAST_ROWS_PER_TASK, worthTheirCost)), Math.max(mostForSpeed(), forGrowth(work / USUAL_PARTITION_ROWS, PARTITIONS_PER_SLOT)));
         double forMemory = Math.ceil(Math.max(bytes * MEMORY_PER_PARTITION_BYTE, Footprint.ofSlots(operatorBytes))
                 / (double) options.cluster().memoryBytesPerSlot());
         if (forMemory <= forSpeed) {
@@ -82,6 +91,12 @@ final class Sizing {
         }
         double wanted = Math.ceil(forMemory / wave(forMemory)) * wave(forMemory);
         return (int) Math.min(wanted, Math.max(forSpeed, mostPartitions()));
+    }
+
+    private int forGrowth(double tasks, int perSlot) {
+        return slots >= SLOTS_TO_COME
+                ? 0
+                : Math.min(wholeWaves(Math.min(tasks, SLOTS_TO_COME * perSlot)), mostPartitions());
     }
 
     /** As many waves as take more off the tail than their partitions cost. */
@@ -124,7 +139,7 @@ final class Sizing {
                                         rows / MOST_ROWS_WHILE_SLOTS_IDLE,
                                         Math.min(rows / LEAST_ROWS_PER_TASK, FEW_TASKS)),
                                 slots),
-                        Math.min(seconds / LEAST_SCAN_TASK_SECONDS, (double) slots * scanTasksPerSlot())));
+                        Math.min(seconds / LEAST_SCAN_TASK_SECONDS, Math.max(slots * scanTasksPerSlot(), forGrowth(seconds / USUAL_SCAN_TASK_SECONDS, SCAN_TASKS_PER_SLOT)))));
     }
 
     private int scanTasksPerSlot() {
