@@ -1,7 +1,9 @@
 package reckon.protocol;
 
+import java.util.stream.IntStream;
+import java.util.PriorityQueue;
+import java.util.Comparator;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -13,6 +15,8 @@ import java.util.function.IntUnaryOperator;
  * @param places of each task; empty until the roster has changed
  */
 public record Homes(int tasks, int offset, int workers, int[] places) {
+    public static final int USUAL_SHARE = 100;
+
     private static final int NONE = -1;
 
     static Homes inTurn(int tasks, int offset, int workers) {
@@ -28,14 +32,14 @@ public record Homes(int tasks, int offset, int workers, int[] places) {
     }
 
     /**
-     * Gives each of these places as many tasks as any other, give or take one. A move means sending a partition again, so a
+     * Gives each place tasks in proportion to its share, give or take one. A move means sending a partition again, so a
      * task keeps or regains its first home if that has room, and else stays where it is if it can.
      */
-    Homes sharedAmong(BitSet present) {
-        if (present.isEmpty()) {
+    Homes sharedBy(int[] shares) {
+        if (IntStream.of(shares).allMatch(share -> share == 0)) {
             return this;
         }
-        var deal = new Deal(tasks, present);
+        var deal = new Deal(tasks, shares);
         deal.offer(this::first);
         deal.offer(this::current);
         deal.handOutRest(offset);
@@ -44,20 +48,55 @@ public record Homes(int tasks, int offset, int workers, int[] places) {
 
     private static final class Deal {
         final int[] places;
-        private final BitSet present;
+        private final int[] shares;
         private final int[] loads;
-        private final int share;
 
-        /** How many more workers may have one task above the share. */
+        /** What each place would have done just before the moment at which all tasks can be done, and what by then. */
+        private final int[] least;
+
+        private final int[] most;
+
+        /** How many more workers may have a task above their least. */
         private int spare;
 
-        Deal(int tasks, BitSet present) {
-            this.present = present;
+        Deal(int tasks, int[] shares) {
+            this.shares = shares;
             places = new int[tasks];
             Arrays.fill(places, NONE);
-            loads = new int[present.length()];
-            share = tasks / present.cardinality();
-            spare = tasks % present.cardinality();
+            loads = new int[shares.length];
+            int[] counts = soonestDone(tasks);
+            int last = takers()
+                    .boxed()
+                    .max(Comparator.comparingDouble(place -> (double) counts[place] / shares[place]))
+                    .orElseThrow();
+            most = IntStream.of(shares)
+                    .map(share -> counts[last] * share / shares[last])
+                    .toArray();
+            least = IntStream.of(shares)
+                    .map(share -> Math.max(0, Math.ceilDiv(counts[last] * share, shares[last]) - 1))
+                    .toArray();
+            spare = tasks - IntStream.of(least).sum();
+        }
+
+        private IntStream takers() {
+            return IntStream.range(0, shares.length).filter(place -> shares[place] > 0);
+        }
+
+        /** The tasks of each place, if each is as quick as its share is large. */
+        private int[] soonestDone(int tasks) {
+            long sum = IntStream.of(shares).sum();
+            int[] counts = IntStream.of(shares)
+                    .map(share -> (int) ((long) tasks * share / sum))
+                    .toArray();
+            var next = new PriorityQueue<Integer>(
+                    Comparator.comparingDouble(place -> (counts[place] + 1.0) / shares[place]));
+            takers().forEach(next::add);
+            for (int left = tasks - IntStream.of(counts).sum(); left > 0; left--) {
+                int place = next.remove();
+                counts[place]++;
+                next.add(place);
+            }
+            return counts;
         }
 
         void offer(IntUnaryOperator placeOf) {
@@ -69,7 +108,7 @@ public record Homes(int tasks, int offset, int workers, int[] places) {
         }
 
         void handOutRest(int firstTurn) {
-            int[] takers = present.stream().toArray();
+            int[] takers = takers().toArray();
             int turn = firstTurn;
             for (int task = 0; task < places.length; task++) {
                 while (places[task] == NONE && !giveIfRoom(task, takers[turn % takers.length])) {
@@ -79,10 +118,10 @@ public record Homes(int tasks, int offset, int workers, int[] places) {
         }
 
         private boolean giveIfRoom(int task, int place) {
-            if (!present.get(place) || loads[place] > share || (loads[place] == share && spare == 0)) {
+            if (loads[place] == most[place] || (loads[place] == least[place] && spare == 0)) {
                 return false;
             }
-            spare -= loads[place]++ == share ? 1 : 0;
+            spare -= loads[place]++ == least[place] ? 1 : 0;
             places[task] = place;
             return true;
         }

@@ -1,5 +1,6 @@
 package reckon.protocol;
 
+import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -50,9 +51,10 @@ public sealed interface Order {
     record SendShape(String run) implements InRun {}
 
     /**
-     * Workers have come or gone. It says only what a worker needs to make the next {@link RunShape} by itself.
+     * Workers have come, gone or proved slow. It says only what a worker needs to make the next {@link RunShape} by itself.
      *
      * @param previousId of the shape that it follows
+     * @param shares of the homes, by address, for the workers that are not to have {@link Homes#USUAL_SHARE}
      */
     record Reshape(
             String run,
@@ -62,7 +64,8 @@ public sealed interface Order {
             List<String> avoided,
             List<RunShape.Phase> phases,
             List<RunShape.EdgeShape> edges,
-            Topology topology)
+            Topology topology,
+            SortedMap<String, Integer> shares)
             implements InRun {}
 
     /** For a worker that has missed a {@link Reshape}. */

@@ -1,7 +1,6 @@
 package reckon.protocol;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,7 @@ import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.RunShape.Phase;
 
 /**
- * The homes after workers have come or gone. Stages that share partitions share homes, and what happens to those depends
+ * The homes after workers have come, gone or proved slow. Stages that share partitions share homes, and what happens to those depends
  * on how far their input is:
  *
  * <ul>
@@ -22,15 +21,16 @@ import reckon.protocol.RunShape.Phase;
  */
 final class Rehoming {
     private final RunShape shape;
-    private final BitSet present = new BitSet();
+    private final int[] shares;
 
     /** @param shape with the new roster, and the homes that it had before */
-    Rehoming(RunShape shape) {
+    Rehoming(RunShape shape, Map<String, Integer> unusualShares) {
         this.shape = shape;
         Set<String> avoided = Set.copyOf(shape.avoided());
-        for (int place = 0; place < shape.roster().size(); place++) {
-            present.set(place, !avoided.contains(shape.roster().get(place).address()));
-        }
+        shares = shape.roster().stream()
+                .map(RunShape.Peer::address)
+                .mapToInt(address -> avoided.contains(address) ? 0 : unusualShares.getOrDefault(address, Homes.USUAL_SHARE))
+                .toArray();
     }
 
     List<Homes> homes() {
@@ -60,7 +60,7 @@ final class Rehoming {
                         ? before
                         : Homes.inTurn(
                                 before.tasks(), before.offset(), shape.roster().size()))
-                .sharedAmong(present);
+                .sharedBy(shares);
     }
 
     private Stream<EdgeShape> pushedInputs(int stage) {

@@ -213,7 +213,7 @@ public record RunShape(
                 change.avoided(),
                 change.phases(),
                 dealt);
-        return with.apply(new Rehoming(with.apply(homes)).homes());
+        return with.apply(new Rehoming(with.apply(homes), change.shares()).homes());
     }
 
     /** A worker that has started again at its address keeps its place. */

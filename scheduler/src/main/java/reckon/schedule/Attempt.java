@@ -74,6 +74,10 @@ final class Attempt {
         return now < hangsUntilMillis;
     }
 
+    boolean isComputing() {
+        return state == State.RUNNING && !isStoring() && !restores;
+    }
+
     boolean isStoring() {
         return storingMillis >= 0;
     }

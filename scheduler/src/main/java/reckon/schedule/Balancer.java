@@ -30,6 +30,7 @@ final class Balancer {
         if (attempt.restores || attempt.passes) {
             return;
         }
+        run.paces.computed(attempt, millis);
         StageTimes times = attempt.task.stage.times;
         times.computed(attempt.input, millis, attempt.member.speed);
         for (Attempt other : attempt.task.live) {

@@ -274,7 +274,7 @@ final class Placement {
                 .reduce("its output was lost each time", (_, later) -> later);
     }
 
-    /** The run has more workers than the queues were made for. */
+    /** The run has more workers than the queues were made for, or other homes. */
     void requeue() {
         sources.reshaped();
         List<Task> queued = run.stages.stream()

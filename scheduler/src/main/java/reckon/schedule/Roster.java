@@ -11,7 +11,7 @@ import reckon.protocol.Order;
 import reckon.protocol.RunShape;
 import reckon.protocol.Topology;
 
-/** Keeps a run's shape in step with the workers that come and go, and tells all workers of each change. */
+/** Keeps a run's shape in step with the workers that come, go or prove slow, and tells all workers of each change. */
 final class Roster {
     /** An announcement is a message to every worker, so a run of losses or joins must not make one in each tick. */
     private static final int ANNOUNCED_A_MILLISECOND = 4;
@@ -26,6 +26,7 @@ final class Roster {
     private final Map<String, Long> pushedSince = new HashMap<>();
 
     private Set<String> avoided;
+    private Map<String, Integer> shares = Map.of();
     private long nextAnnouncementMillis;
 
     /** @param topology as configured */
@@ -46,9 +47,10 @@ final class Roster {
         return pushedSince.getOrDefault(address, Long.MAX_VALUE) <= shapeId;
     }
 
-    /** Returns whether the run has gained a worker. */
+    /** Returns whether the run has gained a worker, or shares its homes otherwise. */
     boolean announceIfDue() {
-        if (run.now < nextAnnouncementMillis || (joined.isEmpty() && avoided.equals(run.avoided))) {
+        boolean isSharedAnew = !shares.equals(run.paces.shares());
+        if (run.now < nextAnnouncementMillis || (joined.isEmpty() && avoided.equals(run.avoided) && !isSharedAnew)) {
             return false;
         }
         nextAnnouncementMillis = run.now + run.members.aliveCount() / ANNOUNCED_A_MILLISECOND;
@@ -65,13 +67,14 @@ final class Roster {
                 List.copyOf(run.avoided),
                 Lists.map(run.stages, StageState::phase),
                 edgesFor(roster),
-                topology.resolve(roster));
+                topology.resolve(roster), run.paces.shares());
+        shares = change.shares();
         run.shape = run.shape.after(change);
         run.members.broadcast(change);
         joined.clear();
         avoided = Set.copyOf(run.avoided);
         notePushed();
-        return hasGained;
+        return hasGained || isSharedAnew;
     }
 
     /** A broadcast that has begun to go to everyone goes on so, or its readers could not tell what is on its way. */

@@ -50,6 +50,7 @@ final class Run {
     final AttemptLimit attemptLimit = new AttemptLimit(this);
     final CheckpointPrice checkpointPrice = new CheckpointPrice();
     final Smallness smallness;
+    final Paces paces = new Paces(this);
     final Roster roster;
     final Tallies tallies;
     final NewSeries newSeries;

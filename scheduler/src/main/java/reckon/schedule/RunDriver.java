@@ -336,6 +336,7 @@ final class RunDriver {
         recovery.tick();
         spareCopies.tick();
         witnesses.tell();
+        run.paces.tick();
         if (run.roster.announceIfDue()) {
             placement.requeue();
         }

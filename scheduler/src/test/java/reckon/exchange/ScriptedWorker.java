@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import reckon.protocol.Message;
@@ -73,7 +74,7 @@ final class ScriptedWorker implements WorkerEffects {
                 List.of(address),
                 shape.phases(),
                 shape.edges(),
-                shape.topology()));
+                shape.topology(), new TreeMap<>()));
     }
 
     void order(Order order) {

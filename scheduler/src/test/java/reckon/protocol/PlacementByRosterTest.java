@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -28,9 +27,9 @@ class PlacementByRosterTest {
     }
 
     private static Homes among(Homes homes, int... places) {
-        var present = new BitSet();
-        IntStream.of(places).forEach(present::set);
-        return homes.sharedAmong(present);
+        int[] shares = new int[8];
+        IntStream.of(places).forEach(place -> shares[place] = Homes.USUAL_SHARE);
+        return homes.sharedBy(shares);
     }
 
     private static List<String> moves(Homes from, Homes to) {
@@ -64,6 +63,16 @@ class PlacementByRosterTest {
             assertThat(moves(homes, next)).hasSize(60 / workers).allMatch(move -> move.endsWith(newcomer));
             homes = next;
         }
+    }
+
+    @Test
+    void aSlowWorkerGivesUpItsTasksInProportionAndGetsNoOddOne() {
+        Homes homes = Homes.inTurn(36, 0, 3);
+        assertThat(moves(homes, homes.sharedBy(new int[] {25, 100, 100})))
+                .hasSize(8)
+                .containsOnly("0 to 1", "0 to 2");
+        assertThat(Homes.inTurn(3, 0, 3).sharedBy(new int[] {25, 100, 100}).places())
+                .doesNotContain(0);
     }
 
     @Test
