@@ -1,12 +1,13 @@
 package reckon.task;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 
-/** Deletes folders in which tasks have run. {@link FileUtils} opens each file, and so waits for ever at a {@link NamedPipe}. */
+/** Makes and deletes the folders in which tasks run. {@link FileUtils} opens each file, and so waits for ever at a {@link NamedPipe}. */
 public final class Folders {
     private Folders() {}
 
@@ -22,6 +23,14 @@ public final class Folders {
             delete(folder);
         } catch (IOException inUse) {
             // What is left only takes room.
+        }
+    }
+
+    static Path made(Path folder) {
+        try {
+            return Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -5,12 +5,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Fold;
 import reckon.plan.RunSettings;
@@ -37,6 +40,7 @@ public final class Kernel implements AutoCloseable {
     private final Deque<Slot> lane = new ConcurrentLinkedDeque<>();
 
     private final long laneOperatorBytes;
+    private final long laneDuckBytes;
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("task-cancellation").factory());
     private volatile boolean needed;
@@ -61,7 +65,8 @@ public final class Kernel implements AutoCloseable {
             this.slots.add(new Slot(scratch.resolve("slot-" + i), memory.duckBytesPerSlot()));
         }
         idle.addAll(this.slots);
-        lane.add(new Slot(scratch.resolve("lane"), MemorySplit.inLane(memory.duckBytesPerSlot(), slots)));
+        laneDuckBytes = MemorySplit.inLane(memory.duckBytesPerSlot(), slots);
+        lane.add(new Slot(scratch.resolve("lane"), laneDuckBytes));
         laneOperatorBytes = MemorySplit.inLane(memory.operatorBytesPerSlot(), slots);
         this.slots.addAll(lane);
         watcher.scheduleWithFixedDelay(
@@ -83,17 +88,26 @@ public final class Kernel implements AutoCloseable {
     public Computed run(StagePlan plan, RunSettings run, int stage, int task, String attempt, TaskPorts ports) {
         needed = true;
         Deque<Slot> free = ports.passes() ? lane : idle;
-        Slot slot = free.pollFirst();
-        if (slot == null) {
-            throw new IllegalStateException("More tasks were started at once than there are slots");
-        }
+        List<Slot> taken = new ArrayList<>(1);
+        Supplier<Slot> slot = () -> {
+            ports.awaitTurn();
+            taken.add(Objects.requireNonNull(free.pollFirst(), "More tasks were started at once than there are slots"));
+            return taken.getFirst();
+        };
+        LongConsumer charge = bytes -> {
+            if (bytes > 0) {
+                ports.awaitTurn();
+            }
+            folds.charge(bytes);
+        };
         try {
             Attempt identity =
                     new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports, () -> shelves.apply(run));
             long operatorBytes = ports.passes() ? laneOperatorBytes : memory.operatorBytesPerSlot();
-            return StepRunner.run(identity, slot, new MemoryBudget(operatorBytes, folds::charge), broadcasts);
+            var seat = new Seat(slot, ports.passes() ? laneDuckBytes : memory.duckBytesPerSlot(), scratch);
+            return StepRunner.run(identity, seat, new MemoryBudget(operatorBytes, charge), broadcasts);
         } finally {
-            free.addFirst(slot);
+            taken.forEach(free::addFirst);
         }
     }
 

@@ -20,8 +20,8 @@ final class MemoryBudget implements AutoCloseable {
             if (newBytes > bytes && usedBytes - bytes + newBytes > limitBytes) {
                 return false;
             }
-            usedBytes += newBytes - bytes;
             charge.accept(newBytes - bytes);
+            usedBytes += newBytes - bytes;
             bytes = newBytes;
             return true;
         }

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  *
  * @param slot waits for the task's turn; asked once at most
  * @param duckBytes those of that slot
- * @param scratch a folder that exists, and that other tasks use too
+ * @param scratch a folder that other tasks use too
  */
 record Seat(Supplier<Slot> slot, long duckBytes, Path scratch) {
     Seat(Slot slot) {

@@ -1,9 +1,6 @@
 package reckon.task;
 
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,11 +105,7 @@ final class Slot {
     }
 
     Path scratch() {
-        try {
-            return Files.createDirectories(scratch);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Folders.made(scratch);
     }
 
     /** For SQL written from the plan. A task that needs none never opens it. */

@@ -58,7 +58,7 @@ final class Task implements AutoCloseable {
 
     /** A folder that needs no slot. */
     Path sharedScratch() {
-        return seat.scratch();
+        return Folders.made(seat.scratch());
     }
 
     MemoryBudget budget() {

@@ -1,8 +1,8 @@
 package reckon.task;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;

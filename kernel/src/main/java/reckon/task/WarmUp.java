@@ -63,7 +63,11 @@ final class WarmUp {
         for (Stage stage : plan.stages()) {
             for (int task = 0; task < stage.tasks(); task++) {
                 Attempt attempt = new Attempt(plan, settings, stage, task, "a", exchange.ports(task, stopped));
-                StepRunner.run(attempt, new Seat(slot), new MemoryBudget(memory.operatorBytesPerSlot(), _ -> {}), broadcasts)
+                StepRunner.run(
+                                attempt,
+                                new Seat(slot),
+                                new MemoryBudget(memory.operatorBytesPerSlot(), _ -> {}),
+                                broadcasts)
                         .store();
             }
             exchange.stageDone(stage);

@@ -39,7 +39,8 @@ class EvaluatorTest {
         Assignment text = new Assignment(plans.column(Type.VARCHAR), new Expr.Cast(number.ref(), Type.VARCHAR, false));
         Attempt attempt = plans.anyAttempt(folder);
         Slot slot = new Slot(folder, 128 << 20);
-        try (Task task = new Task(attempt, new Seat(slot), new MemoryBudget(BUDGET_BYTES, _ -> {}), new BroadcastCache(0))) {
+        try (Task task =
+                new Task(attempt, new Seat(slot), new MemoryBudget(BUDGET_BYTES, _ -> {}), new BroadcastCache(0))) {
             BatchStream computed = Evaluator.open(task, List.of(text), oneRowOfEach, List.of(number));
             assertThat(Vectors.text(computed.next().vector(1), 0)).isEqualTo("0");
             System.gc();

@@ -169,7 +169,7 @@ final class PlayedCluster implements Effects {
                         job.stage(),
                         job.task(),
                         "a" + job.attempt(),
-                        new JobPorts(job, store));
+                        new JobPorts(job, store, Turn.now()));
                 // Its files are dropped, so that nothing is synced.
                 computed.close();
                 if (!computed.files().isEmpty()) {

@@ -13,9 +13,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -80,6 +82,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService examiner;
     private final ExecutorService taskThreads;
     private final ExecutorService lane = threads("lane", 1);
+    /** A job that was dropped may still wait for the store, and must not hold up the next. */
+    private final ExecutorService earlyThreads = Executors.newCachedThreadPool(factory("task-early"));
+
     private final ThreadPoolExecutor uploads;
     private final ExecutorService smallUploads = threads("small-upload", 1);
     private final ExecutorService checkpoints = threads("checkpoint", 2);
@@ -100,6 +105,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final WorkerGate gate;
     /** Only the core's thread uses these. */
     private final Map<String, RunPlans.Plan> works = new HashMap<>();
+
+    private final Map<Job, Turn> early = new HashMap<>();
 
     private final RunPlans plans;
     private final StuckTasks<Job> stuckTasks;
@@ -158,14 +165,15 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     /** Work that arrives after the worker has stopped is dropped. */
     private static ScheduledThreadPoolExecutor threads(String name, int count) {
-        return new ScheduledThreadPoolExecutor(
-                count,
-                Thread.ofPlatform()
-                        .name(name + "-", 0)
-                        .stackSize(Kernel.STACK_BYTES)
-                        .daemon()
-                        .factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+        return new ScheduledThreadPoolExecutor(count, factory(name), new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private static ThreadFactory factory(String name) {
+        return Thread.ofPlatform()
+                .name(name + "-", 0)
+                .stackSize(Kernel.STACK_BYTES)
+                .daemon()
+                .factory();
     }
 
     private static long nowMillis() {
@@ -308,42 +316,67 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void execute(Job job) {
+        Turn awaited = early.remove(job);
+        if (awaited != null) {
+            awaited.give();
+        } else {
+            RunPlans.Plan plan = Objects.requireNonNull(works.get(job.run()));
+            (job.passes() ? lane : taskThreads).execute(() -> attempt(job, () -> compute(job, plan, Turn.now())));
+        }
+    }
+
+    @Override
+    public void beginEarly(Job job) {
         RunPlans.Plan plan = Objects.requireNonNull(works.get(job.run()));
-        (job.passes() ? lane : taskThreads)
-                .execute(() -> attempt(job, () -> {
-                    long startMillis = nowMillis();
-                    Order.Restore stored = job.restore().orElse(null);
-                    if (stored != null) {
-                        runner.onOtherWork();
-                        TaskReport report = shelved.restore(job, stored, plan.work());
-                        onCore(now -> core.finished(job, report, now - startMillis, now));
-                        return;
-                    }
-                    String attempt = "a" + Long.toHexString(job.attempt());
-                    Computed computed;
-                    executing.put(job, Thread.currentThread());
-                    try {
-                        Function<Work, Computed> task =
-                                known -> runner.run(known, job.stage(), job.task(), attempt, new JobPorts(job, store));
-                        computed = job.voucher()
-                                .map(voucher -> runner.copiesFor(plan.work())
-                                        .orElseThrow()
-                                        .run(job.stage(), job.task(), voucher, task))
-                                .orElseGet(() -> task.apply(plan.work()));
-                    } finally {
-                        executing.remove(job);
-                    }
-                    long millis = nowMillis() - startMillis;
-                    if (computed.files().isEmpty()) {
-                        onCore(now -> core.finished(job, computed.report(), millis, now));
-                    } else {
-                        onCore(now -> core.computed(job, computed.report(), millis, now));
-                        boolean passes = uploads.getActiveCount() == uploads.getCorePoolSize()
-                                && computed.bytes() < SMALL_UPLOAD_BYTES;
-                        (passes ? smallUploads : uploads)
-                                .execute(() -> attempt(job, () -> store(job, computed, millis)));
-                    }
-                }));
+        var turn = new Turn();
+        early.put(job, turn);
+        earlyThreads.execute(() -> {
+            try {
+                compute(job, plan, turn);
+            } catch (RuntimeException | Error e) {
+                // The core hears only of jobs that have had a slot.
+                if (turn.comes()) {
+                    failed(job, e);
+                }
+            }
+        });
+    }
+
+    @Override
+    public void dropEarly(Job job) {
+        Objects.requireNonNull(early.remove(job)).refuse();
+    }
+
+    private void compute(Job job, RunPlans.Plan plan, Turn turn) {
+        Order.Restore stored = job.restore().orElse(null);
+        if (stored != null) {
+            runner.onOtherWork();
+            TaskReport report = shelved.restore(job, stored, plan.work());
+            onCore(now -> core.finished(job, report, turn.millis(), now));
+            return;
+        }
+        String attempt = "a" + Long.toHexString(job.attempt());
+        Computed computed;
+        executing.put(job, Thread.currentThread());
+        try {
+            Function<Work, Computed> task =
+                    known -> runner.run(known, job.stage(), job.task(), attempt, new JobPorts(job, store, turn));
+            computed = job.voucher()
+                    .map(voucher ->
+                            runner.copiesFor(plan.work()).orElseThrow().run(job.stage(), job.task(), voucher, task))
+                    .orElseGet(() -> task.apply(plan.work()));
+        } finally {
+            executing.remove(job);
+        }
+        long millis = turn.millis();
+        if (computed.files().isEmpty()) {
+            onCore(now -> core.finished(job, computed.report(), millis, now));
+        } else {
+            onCore(now -> core.computed(job, computed.report(), millis, now));
+            boolean passes =
+                    uploads.getActiveCount() == uploads.getCorePoolSize() && computed.bytes() < SMALL_UPLOAD_BYTES;
+            (passes ? smallUploads : uploads).execute(() -> attempt(job, () -> store(job, computed, millis)));
+        }
     }
 
     @Override
@@ -415,12 +448,17 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private void attempt(Job job, Runnable step) {
         try {
             step.run();
-        } catch (ReckonException e) {
-            failed(job, e.kind(), e.getMessage(), e);
-        } catch (OutOfMemoryError e) {
-            failed(job, Kind.MEMORY, "A task does not fit the worker's memory: " + e.getMessage(), e);
         } catch (RuntimeException | Error e) {
-            failed(job, Kind.TRANSIENT, "Internal error: " + e, e);
+            failed(job, e);
+        }
+    }
+
+    private void failed(Job job, Throwable error) {
+        switch (error) {
+            case ReckonException e -> failed(job, e.kind(), e.getMessage(), e);
+            case OutOfMemoryError e ->
+                failed(job, Kind.MEMORY, "A task does not fit the worker's memory: " + e.getMessage(), e);
+            default -> failed(job, Kind.TRANSIENT, "Internal error: " + error, error);
         }
     }
 
@@ -536,10 +574,21 @@ final class WorkerHost implements WorkerEffects, Receiver {
         fallSilent();
         measuring.shutdownNow();
         transport.close();
-        List.of(sender, chores, examiner, taskThreads, lane, foldThreads, uploads, smallUploads, checkpoints)
+        List.of(
+                        sender,
+                        chores,
+                        examiner,
+                        taskThreads,
+                        earlyThreads,
+                        lane,
+                        foldThreads,
+                        uploads,
+                        smallUploads,
+                        checkpoints)
                 .forEach(ExecutorService::shutdown);
         try {
             return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
+                    && earlyThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
                     && lane.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
                     && uploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
                     && smallUploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);

@@ -3,10 +3,12 @@ package reckon.exchange;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * with so many tasks that a worker which falls behind is just given fewer. Any other job is one that others wait for.
  *
  * <p>Beside the slots is one lane, in which a small run's job passes those of other runs. It shares their processors.
+ *
+ * <p>For each slot, one waiting job that reads a bucket begins early, so that its bytes are there when its turn comes.
  */
 final class Slots {
     /** Small runs wait so long for each other's jobs, since sharing a processor would only slow both. */
@@ -28,6 +32,8 @@ final class Slots {
     private final Map<Job, WorkerRun> executing = new LinkedHashMap<>();
 
     private final Map<Job, WorkerRun> storing = new HashMap<>();
+
+    private final Set<Job> early = new HashSet<>();
 
     /** The job that had the lane last. */
     private @Nullable Job passing;
@@ -48,6 +54,9 @@ final class Slots {
     /** Has no effect on a job that is executing. */
     void remove(Job job) {
         ready.remove(job);
+        if (early.remove(job)) {
+            effects.dropEarly(job);
+        }
     }
 
     /** Frees the slot of a job that goes on to store its files. */
@@ -71,6 +80,11 @@ final class Slots {
             start(ready.firstKey());
         }
         fillLane();
+        for (Job job : ready.keySet()) {
+            if (job.assign.fetches() && early.size() < count && early.add(job)) {
+                effects.beginEarly(job);
+            }
+        }
         int most = count;
         for (Map.Entry<Job, WorkerRun> entry : executing.entrySet()) {
             most -= entry.getValue().context.isLong(entry.getKey().stage()) ? 0 : 1;
@@ -114,6 +128,7 @@ final class Slots {
 
     private void start(Job job) {
         WorkerRun run = Objects.requireNonNull(ready.remove(job));
+        early.remove(job);
         executing.put(job, run);
         job.startedMillis = run.context.session.now();
         run.folding.handOver(job);

@@ -1,10 +1,10 @@
 package reckon.protocol;
 
-import java.util.stream.IntStream;
-import java.util.PriorityQueue;
-import java.util.Comparator;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Where the tasks of one stage are expected to run, as places in the roster. Producers push by it and the leader places by
@@ -65,8 +65,7 @@ public record Homes(int tasks, int offset, int workers, int[] places) {
             Arrays.fill(places, NONE);
             loads = new int[shares.length];
             int[] counts = soonestDone(tasks);
-            int last = takers()
-                    .boxed()
+            int last = takers().boxed()
                     .max(Comparator.comparingDouble(place -> (double) counts[place] / shares[place]))
                     .orElseThrow();
             most = IntStream.of(shares)

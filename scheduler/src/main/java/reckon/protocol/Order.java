@@ -1,8 +1,8 @@
 package reckon.protocol;
 
-import java.util.SortedMap;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +78,7 @@ public sealed interface Order {
      *     which its own must have too before it makes a row from them.
      * @param restore where the task's blocks are stored, if the attempt is to fetch them. It then has no inputs.
      * @param mayPass its run is small, so it takes the worker's lane if other runs have the slots
+     * @param fetches it reads a bucket, and may ask for its bytes while it waits for a slot. It then never passes.
      */
     record Assign(
             String run,
@@ -89,7 +90,8 @@ public sealed interface Order {
             List<Input> inputs,
             @Nullable List<FileRead> voucher,
             @Nullable Restore restore,
-            boolean mayPass)
+            boolean mayPass,
+            boolean fetches)
             implements InRun {
         public Assign(
                 String run,
@@ -100,7 +102,7 @@ public sealed interface Order {
                 boolean push,
                 List<Input> inputs,
                 @Nullable List<FileRead> voucher) {
-            this(run, attempt, stage, task, priority, push, inputs, voucher, null, false);
+            this(run, attempt, stage, task, priority, push, inputs, voucher, null, false, false);
         }
     }
 

@@ -29,7 +29,8 @@ final class Rehoming {
         Set<String> avoided = Set.copyOf(shape.avoided());
         shares = shape.roster().stream()
                 .map(RunShape.Peer::address)
-                .mapToInt(address -> avoided.contains(address) ? 0 : unusualShares.getOrDefault(address, Homes.USUAL_SHARE))
+                .mapToInt(address ->
+                        avoided.contains(address) ? 0 : unusualShares.getOrDefault(address, Homes.USUAL_SHARE))
                 .toArray();
     }
 

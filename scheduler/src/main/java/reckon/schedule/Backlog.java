@@ -31,6 +31,7 @@ final class Backlog {
     private final NavigableSet<Task> light = new TreeSet<>(FROM_BACK);
     private final NavigableSet<Task> heavy = new TreeSet<>(FROM_BACK);
     private int size;
+    private int fetching;
 
     /** Urgent tasks go first, upstream before downstream; then by the rank of their stages. */
     static int priority(Task task) {
@@ -48,6 +49,7 @@ final class Backlog {
         queueOf(member).add(task);
         stolenFrom(task).forEach(queue -> queue.add(task));
         size++;
+        fetching += task.stage.fetches ? 1 : 0;
     }
 
     void remove(Task task) {
@@ -56,6 +58,7 @@ final class Backlog {
             stolenFrom(task).forEach(queue -> queue.remove(task));
             task.queuedAt = null;
             size--;
+            fetching -= task.stage.fetches ? 1 : 0;
         }
     }
 
@@ -89,6 +92,11 @@ final class Backlog {
 
     int size() {
         return size;
+    }
+
+    /** Those that read a bucket. */
+    int fetching() {
+        return fetching;
     }
 
     int sizeAt(Member member) {

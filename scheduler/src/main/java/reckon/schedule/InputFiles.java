@@ -3,9 +3,12 @@ package reckon.schedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Mounts;
+import reckon.plan.RunSettings;
+import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
@@ -13,12 +16,23 @@ import reckon.plan.StagePlan;
 /** The files that the tasks of a stage scan, and so the machines that they can run on. */
 final class InputFiles {
     private final Stage stage;
+    private final Optional<Source> source;
     private final List<PinnedFile> files;
 
     InputFiles(StagePlan plan, Stage stage) {
         this.stage = stage;
-        OptionalInt source = stage.source();
-        this.files = source.isPresent() ? plan.sources().get(source.getAsInt()).files() : List.of();
+        this.source = stage.source().stream().mapToObj(plan.sources()::get).findFirst();
+        this.files = source.map(Source::files).orElse(List.of());
+    }
+
+    /** Judged by the first, since it decides only when they are asked for. */
+    boolean areInBucket(RunSettings settings) {
+        Mounts mounts = Mounts.of(settings.input());
+        return source.stream()
+                .flatMap(read -> read.spec().published()
+                        ? Stream.of(settings.warehouse())
+                        : files.stream().limit(1).map(file -> mounts.placeOf(file.path())))
+                .anyMatch(place -> place.startsWith("s3://"));
     }
 
     /** The machines that hold all of a task's files, or null if every worker can read them. */

@@ -85,6 +85,11 @@ final class Member {
         return load > info.slots() || waitsForStore();
     }
 
+    /** Whether some slot has no next task yet. */
+    boolean hasRoomAhead() {
+        return load < 2 * info.slots() && !waitsForStore();
+    }
+
     private boolean waitsForStore() {
         return storing >= WorkerCore.STORING_A_SLOT * info.slots();
     }

@@ -46,7 +46,8 @@ final class Paces {
     }
 
     private void judgeIfDue(StageState stage, Measured measured) {
-        List<Member> workers = run.members.alive().stream().filter(run::isUsable).toList();
+        List<Member> workers =
+                run.members.alive().stream().filter(run::isUsable).toList();
         if (Shares.areDue(
                 stage.tasks.size(),
                 stage.finished,

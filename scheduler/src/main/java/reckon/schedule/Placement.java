@@ -192,6 +192,25 @@ final class Placement {
         return !member.hasQueue() && mayQueue && assignIfAllowed(next.of(member), member);
     }
 
+    /**
+     * Gives a busy worker the next task of a slot, whose bytes it can fetch meanwhile. The last tasks are kept back for
+     * whoever is free first, since one that is moved is fetched twice.
+     */
+    boolean giveAhead(Member member) {
+        return 2 * backlog.fetching() > run.members.aliveCount() * member.info.slots()
+                && member.hasRoomAhead()
+                && !member.speed.isSlow()
+                && !run.smallness.holds()
+                && !run.isBarredFrom(member)
+                && isOpenTo(member)
+                && assignIfAllowed(next.of(member), member);
+    }
+
+    /** Whether its tasks could have to wait behind those that another run sends ahead. */
+    boolean competesFor(Member member) {
+        return !run.isBarredFrom(member) && (hasBacklog() || uses(member));
+    }
+
     boolean hasPlentyFor(Member member) {
         return backlog.sizeAt(member) > member.info.slots() && isOpenTo(member);
     }
@@ -264,7 +283,8 @@ final class Placement {
                         inputs,
                         task.readsLateCopyOn(member) ? task.voucher : null,
                         task.stored,
-                        run.smallness.holds()));
+                        run.smallness.holds(),
+                        task.stage.fetches && !run.smallness.holds() && !attempt.restores && task.machines == null));
     }
 
     private String lastNote(Task task) {

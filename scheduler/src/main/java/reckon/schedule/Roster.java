@@ -67,7 +67,8 @@ final class Roster {
                 List.copyOf(run.avoided),
                 Lists.map(run.stages, StageState::phase),
                 edgesFor(roster),
-                topology.resolve(roster), run.paces.shares());
+                topology.resolve(roster),
+                run.paces.shares());
         shares = change.shares();
         run.shape = run.shape.after(change);
         run.members.broadcast(change);

@@ -99,8 +99,8 @@ final class Run {
         this.edgeBytes = new long[shape.edges().size()];
         this.flows = new Flows(shape.edges().size());
         for (Stage stage : request.plan().stages()) {
-            var state = new StageState(stage, shape.stages().get(stage.id()));
             var files = new InputFiles(request.plan(), stage);
+            var state = new StageState(stage, shape.stages().get(stage.id()), files.areInBucket(request.settings()));
             for (int task = 0; task < stage.tasks(); task++) {
                 state.tasks.add(new Task(state, task, files.machines(task)));
             }

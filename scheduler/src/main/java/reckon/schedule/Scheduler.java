@@ -338,13 +338,23 @@ public final class Scheduler {
         List<RunDriver> going = going();
         do {
             going.sort(FIRST_SERVED);
-        } while (giveOne(member, going));
+        } while (giveOne(member, going) || giveAhead(member, going));
     }
 
     private static boolean giveOne(Member member, List<RunDriver> inTurn) {
         boolean staysBusy =
                 inTurn.stream().anyMatch(driver -> driver.placement().hasPlentyFor(member));
         return inTurn.stream().anyMatch(driver -> driver.placement().giveOne(member, staysBusy));
+    }
+
+    /** A worker takes its waiting jobs by their stages' ranks, so a long queue would be unfair to another run. */
+    private static boolean giveAhead(Member member, List<RunDriver> going) {
+        List<Placement> wanting = going.stream()
+                .map(RunDriver::placement)
+                .filter(placement -> placement.competesFor(member))
+                .limit(2)
+                .toList();
+        return wanting.size() == 1 && wanting.getFirst().giveAhead(member);
     }
 
     private void beginPending() {

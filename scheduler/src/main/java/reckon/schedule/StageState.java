@@ -17,6 +17,9 @@ final class StageState {
     final int id;
     final Stage stage;
     final StageShape shape;
+    /** Its tasks wait for a bucket. */
+    final boolean fetches;
+
     final StageTimes times;
     final StoreLoad storeLoad = new StoreLoad();
     final List<Task> tasks = new ArrayList<>();
@@ -75,7 +78,8 @@ final class StageState {
     int storedTasks;
     long storedBytes;
 
-    StageState(Stage stage, StageShape shape) {
+    StageState(Stage stage, StageShape shape, boolean fetches) {
+        this.fetches = fetches;
         this.id = stage.id();
         this.stage = stage;
         this.shape = shape;

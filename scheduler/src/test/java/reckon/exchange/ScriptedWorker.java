@@ -1,8 +1,8 @@
 package reckon.exchange;
 
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
@@ -74,7 +74,8 @@ final class ScriptedWorker implements WorkerEffects {
                 List.of(address),
                 shape.phases(),
                 shape.edges(),
-                shape.topology(), new TreeMap<>()));
+                shape.topology(),
+                new TreeMap<>()));
     }
 
     void order(Order order) {

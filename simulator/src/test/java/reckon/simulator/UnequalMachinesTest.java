@@ -35,7 +35,9 @@ class UnequalMachinesTest {
         });
         night.simulation.network.tap = (_, to, packet) -> {
             packet.payloads().forEach(page -> received.merge(to, (long) page.bytes(), Long::sum));
-            reshapes += packet.message() instanceof Message.FromLeader down && down.order() instanceof Order.Reshape ? 1 : 0;
+            reshapes += packet.message() instanceof Message.FromLeader down && down.order() instanceof Order.Reshape
+                    ? 1
+                    : 0;
             return List.of(packet);
         };
         return night;
@@ -44,8 +46,6 @@ class UnequalMachinesTest {
     @ParameterizedTest
     @EnumSource(names = {"KEEP", "STREAM"})
     void aSlowMachineIsSentLess(Mode mode) {
-        for (int s = 1; s <= 5; s++) { received.clear(); reshapes = 0; var n = night(2, mode, s).run(); System.out.println("FIG " + mode + " " + n.seconds() + " slow got " + received.get(n.worker(0)) / 1e9 + " quick " + received.get(n.worker(5)) / 1e9 + " reshapes " + reshapes / WORKERS + " redone " + n.redoneShare()); }
-        received.clear();
         Scenario night = night(2, mode, 1).run();
         assertThat(received.get(night.worker(0))).isLessThan(received.get(night.worker(5)) * 2 / 3);
         assertThat(night.redoneShare()).isZero();

@@ -16,7 +16,8 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
     private static final int GAP_BYTES = 64 << 10;
     /** A sixteenth of the heap, if every core has a task and its next. */
     private static final long AHEAD_BYTES = Math.min(
-            64 << 20, Runtime.getRuntime().maxMemory() / 32 / Runtime.getRuntime().availableProcessors());
+            64 << 20,
+            Runtime.getRuntime().maxMemory() / 32 / Runtime.getRuntime().availableProcessors());
 
     private static final int MOST_REQUESTS = 32;
 

@@ -1,12 +1,12 @@
 package reckon.input.scan;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.format.FileFormat;

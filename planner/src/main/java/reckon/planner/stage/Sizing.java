@@ -83,7 +83,9 @@ final class Sizing {
         }
         double work = rows * slowness;
         double worthTheirCost = Math.sqrt(work * ROW_SECONDS / PARTITION_SECONDS);
-        int forSpeed = Math.min(wholeWaves(Math.min(work / LEAST_ROWS_PER_TASK, worthTheirCost)), Math.max(mostForSpeed(), forGrowth(work / USUAL_PARTITION_ROWS, PARTITIONS_PER_SLOT)));
+        int forSpeed = Math.min(
+                wholeWaves(Math.min(work / LEAST_ROWS_PER_TASK, worthTheirCost)),
+                Math.max(mostForSpeed(), forGrowth(work / USUAL_PARTITION_ROWS, PARTITIONS_PER_SLOT)));
         double forMemory = Math.ceil(Math.max(bytes * MEMORY_PER_PARTITION_BYTE, Footprint.ofSlots(operatorBytes))
                 / (double) options.cluster().memoryBytesPerSlot());
         if (forMemory <= forSpeed) {
@@ -139,7 +141,11 @@ final class Sizing {
                                         rows / MOST_ROWS_WHILE_SLOTS_IDLE,
                                         Math.min(rows / LEAST_ROWS_PER_TASK, FEW_TASKS)),
                                 slots),
-                        Math.min(seconds / LEAST_SCAN_TASK_SECONDS, Math.max(slots * scanTasksPerSlot(), forGrowth(seconds / USUAL_SCAN_TASK_SECONDS, SCAN_TASKS_PER_SLOT)))));
+                        Math.min(
+                                seconds / LEAST_SCAN_TASK_SECONDS,
+                                Math.max(
+                                        slots * scanTasksPerSlot(),
+                                        forGrowth(seconds / USUAL_SCAN_TASK_SECONDS, SCAN_TASKS_PER_SLOT)))));
     }
 
     private int scanTasksPerSlot() {

@@ -23,13 +23,21 @@ class SizingTest {
 
     @Test
     void theLargerTheClusterTheFewerWavesOfPartitionsItHas() {
-        assertThat(of(64, 1).partitions(1e10, 0)).isEqualTo(3 * 64);
+        assertThat(of(128, 1).partitions(1e10, 0)).isEqualTo(3 * 128);
         assertThat(of(200, 1).partitions(1e10, 0)).isEqualTo(2 * 200);
         assertThat(of(1000, 1).partitions(1e10, 0)).isBetween(980, 999);
 
         PlanOptions large = PlanOptions.defaults(new PlanOptions.Cluster(1000, 1000, 1000, 3L << 30));
         assertThat(new Sizing(large.switchOff(Rule.USE_ONE_WAVE)).partitions(1e10, 0))
                 .isEqualTo(2000);
+    }
+
+    @Test
+    void largeWorkIsCutForWorkersThatHaveYetToComeAndSmallWorkIsNot() {
+        assertThat(of(16, 1).scanTasks(3e10, 1500)).isEqualTo(of(128, 1).scanTasks(3e10, 1500));
+        assertThat(of(16, 1).partitions(1.5e9, 0)).isEqualTo(of(128, 1).partitions(1.5e9, 0));
+        assertThat(of(8, 1).scanTasks(2e8, 10)).isEqualTo(10 * 8);
+        assertThat(of(8, 1).partitions(4e7, 0)).isEqualTo(3 * 8);
     }
 
     @Test

@@ -48,7 +48,8 @@ public final class Shares {
     private Shares() {}
 
     /** @param finishedBefore the stage's finished tasks when it was last judged */
-    public static boolean areDue(int tasks, int finished, int finishedBefore, double taskSeconds, int workers, int slots) {
+    public static boolean areDue(
+            int tasks, int finished, int finishedBefore, double taskSeconds, int workers, int slots) {
         return finished >= Math.max(2 * finishedBefore, Math.max(LEAST_TASKS_A_WORKER * workers, LEAST_WAVES * slots))
                 && finished <= LATEST_SHARE_DONE * tasks
                 && (tasks - finished) * taskSeconds >= LEAST_SECONDS_LEFT * slots;
