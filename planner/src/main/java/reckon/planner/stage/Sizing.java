@@ -85,7 +85,7 @@ final class Sizing {
         double worthTheirCost = Math.sqrt(work * ROW_SECONDS / PARTITION_SECONDS);
         int forSpeed = Math.min(
                 wholeWaves(Math.min(work / LEAST_ROWS_PER_TASK, worthTheirCost)),
-                Math.max(mostForSpeed(), forGrowth(work / USUAL_PARTITION_ROWS, PARTITIONS_PER_SLOT)));
+                Math.max(mostForSpeed(), forGrowth(work / USUAL_PARTITION_ROWS, wavesOf(SLOTS_TO_COME))));
         double forMemory = Math.ceil(Math.max(bytes * MEMORY_PER_PARTITION_BYTE, Footprint.ofSlots(operatorBytes))
                 / (double) options.cluster().memoryBytesPerSlot());
         if (forMemory <= forSpeed) {
@@ -101,14 +101,19 @@ final class Sizing {
                 : Math.min(wholeWaves(Math.min(tasks, SLOTS_TO_COME * perSlot)), mostPartitions());
     }
 
-    /** As many waves as take more off the tail than their partitions cost. */
     private int mostForSpeed() {
+        int waves = wavesOf(slots);
+        return waves > 1 ? waves * slots : slots - slots / SLOTS_FOR_EACH_FREE_ONE;
+    }
+
+    /** As many as take more off the tail than their partitions cost. */
+    private int wavesOf(int allSlots) {
         int waves = PARTITIONS_PER_SLOT;
         int least = options.without().contains(Rule.USE_ONE_WAVE) ? 2 : 1;
-        while (waves > least && TAIL_SECONDS / (waves * (waves - 1)) <= slots * PARTITION_SECONDS) {
+        while (waves > least && TAIL_SECONDS / (waves * (waves - 1)) <= allSlots * PARTITION_SECONDS) {
             waves--;
         }
-        return waves > 1 ? waves * slots : slots - slots / SLOTS_FOR_EACH_FREE_ONE;
+        return waves;
     }
 
     /**

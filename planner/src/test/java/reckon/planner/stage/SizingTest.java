@@ -23,7 +23,7 @@ class SizingTest {
 
     @Test
     void theLargerTheClusterTheFewerWavesOfPartitionsItHas() {
-        assertThat(of(128, 1).partitions(1e10, 0)).isEqualTo(3 * 128);
+        assertThat(of(96, 1).partitions(1e10, 0)).isEqualTo(3 * 96);
         assertThat(of(200, 1).partitions(1e10, 0)).isEqualTo(2 * 200);
         assertThat(of(1000, 1).partitions(1e10, 0)).isBetween(980, 999);
 
