@@ -85,6 +85,10 @@ final class SimulatedLeadership implements Host<SimulatedRun> {
         }
     }
 
+    String input() {
+        return simulation.input;
+    }
+
     @Override
     public long nowMillis() {
         return simulation.events.millis();

@@ -1,8 +1,10 @@
 package reckon.simulator;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.Checkpoint;
@@ -50,6 +52,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     Runnable onDrained = () -> {};
     private final Simulation simulation;
     private final WorkerCore core;
+    private final Set<Job> early = new HashSet<>();
     private boolean diskStuck;
 
     SimulatedWorker(String id, String address, Machine machine, Simulation simulation) {
@@ -162,7 +165,24 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     }
 
     @Override
+    public void beginEarly(Job job) {
+        simulation.begunEarly++;
+        if (!early.add(job) || early.size() > simulation.model.slotsPerWorker()) {
+            throw new BrokenPromise("A job has begun twice, or too many have begun early");
+        }
+    }
+
+    @Override
+    public void dropEarly(Job job) {
+        simulation.droppedEarly++;
+        if (!early.remove(job)) {
+            throw new BrokenPromise("A job was dropped that had not begun early");
+        }
+    }
+
+    @Override
     public void execute(Job job) {
+        early.remove(job);
         job.restore().ifPresentOrElse(stored -> restore(job, stored), () -> compute(job));
     }
 
@@ -340,6 +360,9 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     @Override
     public void end(String run) {
+        if (early.stream().anyMatch(job -> job.run().equals(run))) {
+            throw new BrokenPromise("A job that has begun early outlives its run");
+        }
         runs.remove(run);
     }
 }

@@ -58,6 +58,12 @@ final class Simulation {
     double rejectedShare;
     boolean storesWork;
 
+    /** Tasks begin early if it is a bucket. */
+    String input = "";
+
+    int begunEarly;
+    int droppedEarly;
+
     /** What workers take their memory for blocks to be, as they decide whether to push an edge. */
     long withholdsBeyondBytes;
     /** What the calendar has gained on the steady clock. */

@@ -10,7 +10,7 @@ import reckon.protocol.Topology;
 /**
  * Runs the random nights from one seed up to another, in a topology if one is named, and prints what went wrong and why
  * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming}, the outages and {@link RandomStore}.
- * With "stored", they add {@link RandomShelf}.
+ * With "stored", they add {@link RandomShelf}. With "bucket", tasks begin early.
  */
 final class Seeds {
     private Seeds() {}
@@ -31,11 +31,13 @@ final class Seeds {
                                         .withTurns()
                                         .withLateCopies()
                                 : new RandomNight(seed, topology, false);
+                        night.simulation.input = List.of(arguments).contains("bucket") ? "s3://night" : "";
                         (List.of(arguments).contains("stored") ? night.withStoredWork() : night).run();
                         counts.merge("MB in checkpoints", night.simulation.shelf.storedBytes >> 20, Long::sum);
                         counts.merge("tasks restored", (long) night.simulation.shelf.restoredTasks, Long::sum);
                         counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
                         counts.merge("preemptions", (long) night.simulation.promises.preemptions.size(), Long::sum);
+                        counts.merge("tasks begun early", (long) night.simulation.begunEarly, Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {
                             if (run.isGivenUp) {
