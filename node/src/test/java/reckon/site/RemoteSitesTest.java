@@ -23,8 +23,8 @@ class RemoteSitesTest {
         RemoteSites sites =
                 new RemoteSites((_, message) -> sent.add(message), "", Duration.ofSeconds(1), clockNanos::get);
         var request = new SurveyRequest("/in", new SourceSpec.Files(Format.PARQUET, List.of("*"), new TreeMap<>()));
-        var advancing = sites.at("a", _ -> true).survey(List.of(request));
-        var stuck = sites.at("b", _ -> true).survey(List.of(request));
+        var advancing = sites.at("a", 1, _ -> true).survey(List.of(request));
+        var stuck = sites.at("b", 1, _ -> true).survey(List.of(request));
         for (int sign = 0; sign < 40; sign++) {
             sites.onMessage(new SiteMessage.Advancing(sent.getFirst().id()));
             clockNanos.addAndGet(Duration.ofMillis(40).toNanos());

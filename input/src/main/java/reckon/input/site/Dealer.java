@@ -1,5 +1,7 @@
 package reckon.input.site;
 
+import java.util.function.Supplier;
+import java.util.Collections;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +22,8 @@ import reckon.input.Parallel;
 import reckon.plan.Lists;
 
 /**
- * Hands the shares of one piece of work to workers, one at a time each. No call is given up while it goes on: a late
+ * Hands the shares of one piece of work to workers. Each has two at a time at first, and one more with each answer, as far as
+ * it takes them. So a slow worker holds few. No call is given up while it goes on: a late
  * share is also given to an idle worker, and the first answer counts. A worker that has failed is asked again
  * only when no other is left.
  *
@@ -33,6 +36,8 @@ final class Dealer<S, A> {
 
     private static final int MOST_AT_ONCE = 3;
     private static final int TIMES_THE_USUAL = 3;
+private static final int FIRST_PLACES = 2;
+private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
     private final class Share {
         final S work;
@@ -57,8 +62,13 @@ final class Dealer<S, A> {
 
     private record Call(RemoteSite worker, int share, long askedNanos) {}
 
-    private final int workers;
-    private final Deque<RemoteSite> idle;
+    /** For each worker, how many shares it may have at once. */
+private final Map<RemoteSite, Integer> places = new HashMap<>();
+
+/** A worker is here once for each of its free places. */
+private final Deque<RemoteSite> idle = new ArrayDeque<>();
+
+private final Set<RemoteSite> gone = new HashSet<>();
     private final Set<RemoteSite> doubted;
     private final BiFunction<RemoteSite, S, CompletableFuture<Optional<A>>> ask;
     private final ToIntBiFunction<S, A> faultsIn;
@@ -79,23 +89,43 @@ final class Dealer<S, A> {
             BiFunction<RemoteSite, S, CompletableFuture<Optional<A>>> ask,
             ToIntBiFunction<S, A> faultsIn,
             LongSupplier clockNanos) {
-        this.workers = workers.size();
-        this.idle = new ArrayDeque<>(workers);
+        
         this.doubted = new HashSet<>(laggards);
         this.ask = ask;
         this.faultsIn = faultsIn;
         this.clockNanos = clockNanos;
-    }
+welcome(workers);
+}
+
+private void welcome(List<RemoteSite> workers) {
+List<RemoteSite> fresh = Lists.filter(workers, worker -> !places.containsKey(worker));
+for (int place = 0; place < FIRST_PLACES; place++) {
+fresh.forEach(this::addPlace);
+}
+}
+
+private void addPlace(RemoteSite worker) {
+if (places.getOrDefault(worker, 0) < worker.mostAtOnce()) {
+places.merge(worker, 1, Integer::sum);
+idle.add(worker);
+}
+}
 
     /**
      * The best answers in the shares' order, empty where all workers were silent. It throws if a share had only errors.
      *
      * @param patience the least time after which a share is late
-     */
-    List<Optional<A>> deal(List<S> work, Duration patience) {
+* @param workers is asked now and then for any that have joined
+*/
+List<Optional<A>> deal(List<S> work, Duration patience, Supplier<List<RemoteSite>> workers) {
         work.forEach(share -> shares.add(new Share(share)));
-        while (true) {
-            long waitNanos =
+        long lookedNanos = System.nanoTime();
+while (true) {
+if (System.nanoTime() - lookedNanos >= BETWEEN_LOOKS.toNanos()) {
+welcome(workers.get());
+lookedNanos = System.nanoTime();
+}
+ long waitNanos =
                     handOut(Math.max(patience.toNanos(), TIMES_THE_USUAL * answeredNanos / Math.max(1, answered)));
             for (int share = 0; share < shares.size() && !isAnyAwaited(); share++) {
                 if (shares.get(share).isOpen()) {
@@ -106,7 +136,7 @@ final class Dealer<S, A> {
             if (!isAnyAwaited()) {
                 return Lists.map(shares, share -> Parallel.await(share.best));
             }
-            replies.next(waitNanos).ifPresent(this::take);
+            replies.next(Math.min(waitNanos, BETWEEN_LOOKS.toNanos())).ifPresent(this::take);
         }
     }
 
@@ -119,7 +149,7 @@ final class Dealer<S, A> {
         return calls.values().stream()
                 .map(Call::worker)
                 .distinct()
-                .filter(worker -> doubted.contains(worker) || !idle.contains(worker))
+                .filter(worker -> doubted.contains(worker) || Collections.frequency(idle, worker) < places.getOrDefault(worker, 0))
                 .toList();
     }
 
@@ -127,7 +157,7 @@ final class Dealer<S, A> {
     private long handOut(long lateNanos) {
         for (int share = 0; share < shares.size() && !idle.isEmpty(); share++) {
             if (shares.get(share).isOpen() && shares.get(share).running == 0) {
-                start(share, doubted.size() == workers);
+                start(share, doubted.containsAll(places.keySet()));
             }
         }
         long waitNanos = Long.MAX_VALUE;
@@ -171,9 +201,10 @@ final class Dealer<S, A> {
         if (!threw && reply.answer().isEmpty()) {
             // A worker that is gone says nothing of its share.
             doubted.add(call.worker());
-            return;
-        }
-        idle.add(call.worker());
+gone.add(call.worker());
+idle.removeIf(gone::contains);
+return; }
+if (!gone.contains(call.worker())) { idle.add(call.worker()); }
         int faults = threw
                 ? Integer.MAX_VALUE
                 : faultsIn.applyAsInt(share.work, reply.answer().orElseThrow());
@@ -187,6 +218,7 @@ final class Dealer<S, A> {
         } else {
             answeredNanos += clockNanos.getAsLong() - call.askedNanos();
             answered++;
+if (!doubted.contains(call.worker())) { addPlace(call.worker()); }
         }
     }
 }

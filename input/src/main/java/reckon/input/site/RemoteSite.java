@@ -20,6 +20,9 @@ public interface RemoteSite {
 
     CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection);
 
-    /** Tells a machine that is slow to answer from one that is paused or cut off. It may block for a moment. */
+    /** How many shares of a survey keep it busy. */
+default int mostAtOnce() { return 1; }
+
+/** Tells a machine that is slow to answer from one that is paused or cut off. It may block for a moment. */
     boolean sendsHeartbeats();
 }

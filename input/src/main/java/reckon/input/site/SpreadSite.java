@@ -1,5 +1,8 @@
 package reckon.input.site;
 
+import reckon.input.Parallel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,8 +46,8 @@ public final class SpreadSite implements InputSite {
     /** As many as one site reads at once. */
     private static final int LEAST_SHARE = 32;
 
-    /** So that the faster workers take more of a long listing. A worker waits for a share's last file and for the next share. */
-    private static final int LARGEST_SHARE = 8192;
+    /** So that the faster workers, and those that join later, take their part of a long listing. */
+    private static final int LARGEST_SHARE = 512;
 
     private static final long LEAST_SHARE_BYTES = 32 << 20;
     private static final long USUAL_BYTES_A_SECOND = 100_000_000;
@@ -54,7 +57,7 @@ public final class SpreadSite implements InputSite {
     private final Supplier<SortedMap<String, RemoteSite>> find;
     private final LongSupplier clockNanos;
     private Shelf shelf = Shelf.none();
-    private List<RemoteSite> workers = List.of();
+    private final SequencedSet<RemoteSite> workers = new LinkedHashSet<>();
     private final Set<RemoteSite> laggards = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
 
@@ -62,7 +65,7 @@ public final class SpreadSite implements InputSite {
         this(local, () -> workers);
     }
 
-    /** @param workers is asked when the first file has to be opened */
+    /** @param workers is first asked when a file has to be opened, and then again for any that have joined. It gives the same object for the same worker. */
     public SpreadSite(LocalSite local, Supplier<SortedMap<String, RemoteSite>> workers) {
         this(local, workers, System::nanoTime);
     }
@@ -84,11 +87,13 @@ public final class SpreadSite implements InputSite {
         return shelf;
     }
 
-    private synchronized List<RemoteSite> workers() {
-        if (workers.isEmpty()) {
-            workers = List.copyOf(find.get().values());
+    /** All that it has seen. */
+    private List<RemoteSite> workers() {
+        SortedMap<String, RemoteSite> now = find.get();
+        synchronized (workers) {
+            workers.addAll(now.values());
+            return List.copyOf(workers);
         }
-        return workers;
     }
 
     @Override
@@ -101,16 +106,15 @@ public final class SpreadSite implements InputSite {
         return listAndSurvey(request, entries -> {
             if (entries.size() > LEAST_SHARE) {
                 SurveyRequest first = request.of(List.of(ListedFile.of(entries.getFirst())));
-                var _ = workers()
-                        .getLast()
-                        .survey(List.of(first))
+                var _ = Parallel.start("first-file", this::workers)
+                        .thenCompose(all -> all.getLast().survey(List.of(first)))
                         .thenAccept(answer -> answer.map(List::getFirst).ifPresent(onFirst));
             }
         });
     }
 
     private Survey listAndSurvey(SurveyRequest request, Consumer<List<Store.Entry>> onListed) {
-        if (request.spec().published()) {
+if (request.spec().published()) {
             return joined(spread(
                     dealt(request.published(), sharesFor(request.published().size())),
                     PATIENCE,
@@ -123,8 +127,8 @@ public final class SpreadSite implements InputSite {
                         "",
                         () -> {
                             List<Store.Entry> entries = local.list(request, others::add);
-                            onListed.accept(entries);
-                            return recallOrDescribe(request, entries);
+onListed.accept(entries);
+return recallOrDescribe(request, entries);
                         },
                         others::add)
                 .orElseGet(() -> new Survey(List.of(), List.of()))
@@ -132,8 +136,7 @@ public final class SpreadSite implements InputSite {
     }
 
     private int sharesFor(int files) {
-        int count = Math.max(1, workers().size());
-        return Math.min(count * Math.ceilDiv(files, count * LARGEST_SHARE), files / LEAST_SHARE);
+        return Math.max(Math.ceilDiv(files, LARGEST_SHARE), Math.min(workers().size(), files / LEAST_SHARE));
     }
 
     /** A few files are opened as quickly as the shelf is. */
@@ -188,7 +191,7 @@ public final class SpreadSite implements InputSite {
         List<RemoteSite> order = new ArrayList<>(workers());
         Collections.rotate(order, -turn.getAndAdd(shares.size()));
         Dealer<S, A> dealer = new Dealer<>(order, laggards, ask, faultsIn, clockNanos);
-        List<Optional<A>> answers = dealer.deal(shares, patience);
+        List<Optional<A>> answers = dealer.deal(shares, patience, this::workers);
         laggards.addAll(dealer.laggards());
         return Lists.map(
                 answers,

@@ -90,7 +90,7 @@ class SpreadSiteTest extends InputFixture {
                     }
                     return TimeUnit.MILLISECONDS.toNanos(millis.hasNext() ? millis.next() : 1400);
                 });
-        assertThat(dealer.deal(List.of("quick", "slow"), Duration.ZERO)).allMatch(Optional::isPresent);
+        assertThat(dealer.deal(List.of("quick", "slow"), Duration.ZERO, List::of)).allMatch(Optional::isPresent);
         assertThat(dealt).containsExactly("quick", "slow");
     }
 

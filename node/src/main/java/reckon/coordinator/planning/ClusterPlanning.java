@@ -63,8 +63,9 @@ import reckon.work.Shelf;
 
 /** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
 public final class ClusterPlanning {
-    private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(30);
-    private static final Duration POLL = Duration.ofMillis(20);
+    /** Stands in while it is not known which workers will come. Nothing is planned for it. */
+    private static final PlanOptions.Cluster UNKNOWN = new PlanOptions.Cluster(1, 1, 1, 1);
+
     private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(10);
     /** One for each core, as far as the heap has room for that many nights of many files. */
     private static final int PLANS_AT_ONCE = (int) Math.max(
@@ -138,25 +139,25 @@ public final class ClusterPlanning {
                     "input on the workers' disks needs --expect or --expect-files, so that a dead machine's files are never left out");
         }
         checkPlaces(request);
-        List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
-        SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
-        PlanOptions.Cluster cluster = ClusterShape.of(workers);
+        LiveWorkers live = new LiveWorkers(scheduler, sites);
+        List<WorkerInfo> holders = request.inputOnWorkers() ? laps.time("workers", live::all) : List.of();
+        SortedMap<String, RemoteSite> machines = live.machinesOf(holders);
         Semaphore turn = laps.time("turn", () -> takeTurn(Priority.parse(request.priority())));
         try {
-            InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
+            InputSite spread = new SpreadSite(shared, live::machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, spread);
             published.rebuilt().ifPresent(run -> recall(catalog, () -> EarlierInput.ifKept(records, run)));
             narrowing.accept(catalog);
-            InputFiles input =
-                    new InputFiles(request.root(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
+            InputFiles input = new InputFiles(request.root(), spread, machines);
             Instant time = EarlierInput.timeOf(majority, request.usedKey()).orElse(now);
-            return PlanningThread.callWithinBudget(() ->
-                    Planning.with(request, time, catalog, input, published, cluster, laps, planning -> {
+            return PlanningThread.callWithinBudget(() -> Planning.with(
+                    request, time, catalog, input, published, UNKNOWN, laps, bound -> withStoredRows(bound, request), planning -> {
+                        List<WorkerInfo> workers = holders.isEmpty() ? laps.time("workers", live::all) : holders;
                         TableRoom.check(planning.pipeline().sources(), workers);
-                        Planning shelved = laps.time("shelf", () -> withStoredRows(planning, request));
-                        Planning sized = request.inputOnWorkers() ? shelved : grown(shelved, workers, scheduler);
-                        return work.apply(measured(vouched(sized, input, scheduler), now));
+                        return work.apply(measured(vouched(planning, input, scheduler), workers, now));
                     }));
+        } catch (ReckonException e) {
+            throw live.absence().orElse(e);
         } finally {
             turn.release();
         }
@@ -174,8 +175,8 @@ public final class ClusterPlanning {
                     ReckonException.Kind.USAGE, "only input in a shared folder or on S3 can be prepared");
         }
         checkPlaces(request);
-        SortedMap<String, RemoteSite> machines = machinesOf(awaitWorkers(scheduler), scheduler);
-        Semaphore turn = takeTurn(Priority.LOW);
+        SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
+ Semaphore turn = takeTurn(Priority.LOW);
         try {
             InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
@@ -197,8 +198,8 @@ public final class ClusterPlanning {
 
     /** The input of a request that {@link #with} has failed to bind, as it is now. */
     public AdmittedListing list(PipelineRequest request, Instant now, SchedulerHost scheduler) {
-        SortedMap<String, RemoteSite> machines = machinesOf(awaitWorkers(scheduler), scheduler);
-        Semaphore turn = takeTurn(Priority.parse(request.priority()));
+        SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
+ Semaphore turn = takeTurn(Priority.parse(request.priority()));
         InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
         try (Catalog catalog = catalogOf(request, machines, spread)) {
             List<SourceSpec> specs = Binders.SHARED.sourcesOf(
@@ -245,24 +246,6 @@ public final class ClusterPlanning {
         catalog.readTablesWith(new IcebergTables(earlier));
     }
 
-    /** Workers that were started with the submission join while its input is pinned. */
-    private static Planning grown(Planning planning, List<WorkerInfo> first, SchedulerHost scheduler) {
-        List<WorkerInfo> alive = aliveWorkers(scheduler);
-        return alive.size() <= first.size()
-                ? planning
-                : new Planning(
-                        planning.pipeline(),
-                        planning.statistics(),
-                        planning.options().withCluster(ClusterShape.of(alive)));
-    }
-
-    private static List<WorkerInfo> aliveWorkers(SchedulerHost scheduler) {
-        return scheduler.workers().stream()
-                .filter(WorkerView::alive)
-                .map(WorkerView::worker)
-                .toList();
-    }
-
     /** A machine may have been away before the survey, or have gone during it. */
     private Planning vouched(Planning planning, InputFiles input, SchedulerHost scheduler) {
         KnownMachines known = new KnownMachines(majority, scheduler);
@@ -273,12 +256,9 @@ public final class ClusterPlanning {
         return new Planning(EarlyVouchers.addTo(planning.pipeline(), input), planning.statistics(), planning.options());
     }
 
-    private Planning withStoredRows(Planning planning, PipelineRequest request) {
-        if (!planning.options().enabled(Rule.REUSE)) {
-            return planning;
-        }
-        Shelf shelf = shelfOf(request);
-        Pipeline pipeline = Rewriter.withStableScans(planning.pipeline());
+    private Pipeline withStoredRows(Pipeline bound, PipelineRequest request) {
+Shelf shelf = shelfOf(request);
+        Pipeline pipeline = Rewriter.withStableScans(bound);
         List<Source> sources = Parallel.map(
                 pipeline.sources(),
                 PLANS_AT_ONCE,
@@ -286,11 +266,10 @@ public final class ClusterPlanning {
                         ? source
                         : source.withHints(
                                 StoredFiles.find(shelf, request.root(), source).hints()));
-        return new Planning(pipeline.withSources(sources), planning.statistics(), planning.options());
+        return pipeline.withSources(sources);
     }
 
-    private Planning measured(Planning planning, Instant now) {
-        PlanOptions options = planning.options();
+    private Planning measured(Planning planning, List<WorkerInfo> workers, Instant now) { PlanOptions options = planning.options().withCluster(ClusterShape.of(workers));
         Conditions conditions = options.conditions().with(majority.read(LedgerView::measurements), now.toEpochMilli());
         return new Planning(planning.pipeline(), planning.statistics(), options.withConditions(conditions));
     }
@@ -301,7 +280,7 @@ public final class ClusterPlanning {
 
     public WorkerReads workerReads(SchedulerHost scheduler) {
         return new WorkerReads(
-                () -> awaitWorkers(scheduler),
+                () -> new LiveWorkers(scheduler, sites).all(),
                 () -> scheduler.workers().stream().anyMatch(WorkerView::alive),
                 sites::sum);
     }
@@ -310,15 +289,13 @@ public final class ClusterPlanning {
     public InputFiles inputOf(PipelineRequest request, SchedulerHost scheduler) {
         return new InputFiles(
                 request.root(),
-                new SpreadSite(shared, () -> machinesOf(awaitWorkers(scheduler), scheduler)),
-                request.inputOnWorkers() ? machinesOf(awaitWorkers(scheduler), scheduler) : new TreeMap<>());
+                new SpreadSite(shared, new LiveWorkers(scheduler, sites)::machines),
+                request.inputOnWorkers() ? awaitMachines(scheduler) : new TreeMap<>());
     }
 
-    private SortedMap<String, RemoteSite> machinesOf(List<WorkerInfo> workers, SchedulerHost scheduler) {
-        SortedMap<String, RemoteSite> machines = new TreeMap<>();
-        workers.forEach(
-                worker -> machines.putIfAbsent(worker.machine(), sites.at(worker.address(), scheduler::isAlive)));
-        return machines;
+    private SortedMap<String, RemoteSite> awaitMachines(SchedulerHost scheduler) {
+        LiveWorkers live = new LiveWorkers(scheduler, sites);
+        return live.machinesOf(live.all());
     }
 
     /** Returns what to release. */
@@ -338,24 +315,5 @@ public final class ClusterPlanning {
                 ReckonException.Kind.TRANSIENT, "other requests are still being planned; their input may not answer");
     }
 
-    /** A new leader's workers arrive over a moment, and a plan made for the first few would be slow. */
-    private static List<WorkerInfo> awaitWorkers(SchedulerHost scheduler) {
-        long giveUp = System.nanoTime() + WAIT_FOR_WORKERS.toNanos();
-        while (System.nanoTime() - giveUp < 0) {
-            List<WorkerInfo> alive = aliveWorkers(scheduler);
-            if (!alive.isEmpty() && scheduler.hasSettled()) {
-                return alive;
-            }
-            LockSupport.parkNanos(POLL.toNanos());
-        }
-        throw new ReckonException(
-                ReckonException.Kind.TRANSIENT,
-                "no worker has been reachable for " + WAIT_FOR_WORKERS.toSeconds() + " s"
-                        + scheduler.keptOut().all().stream()
-                                .findFirst()
-                                .map(out -> "; %s is kept out, since %s"
-                                        .formatted(out.worker().id(), out.cause()))
-                                .orElse(""),
-                new Absence());
-    }
+    
 }

@@ -1,5 +1,8 @@
 package reckon.coordinator.planning;
 
+import reckon.planner.Rule;
+import reckon.plan.PlanningThread;
+import java.util.concurrent.CompletableFuture;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -66,19 +69,13 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 new InputFiles(request.root(), site, new TreeMap<>()),
                 published,
                 cluster,
-                new Laps(),
-                work);
-    }
+                new Laps(), UnaryOperator.identity(), work); }
 
-    static <T> T with(
-            PipelineRequest request,
-            Instant now,
-            Catalog catalog,
-            InputFiles input,
+    /** @param withStoredRows adds what the shelf has, beside the samples */
+static <T> T with( PipelineRequest request, Instant now, Catalog catalog, InputFiles input,
             PublishedView published,
             PlanOptions.Cluster cluster,
-            Laps laps,
-            Function<Planning, T> work) {
+            Laps laps, UnaryOperator<Pipeline> withStoredRows, Function<Planning, T> work) {
         try (catalog;
                 SampleTables tables = new SampleTables(catalog::sample);
                 EarlySamples<SampleTable> samples = new EarlySamples<>(request.sql(), tables::of)) {
@@ -105,9 +102,13 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 catalog.check(read);
                 catalog.requireDeclared(pipeline, read, request.sql());
                 Pipeline checked = delivery.withComparedCopies(pipeline);
+                Future<Pipeline> shelved = options.enabled(Rule.REUSE)
+                        ? CompletableFuture.supplyAsync(() -> withStoredRows.apply(checked), PlanningThread::start)
+                        : CompletableFuture.completedFuture(checked);
                 try (SampledStatistics statistics =
                         laps.time("samples", () -> SampledStatistics.of(read, samples::of))) {
-                    return laps.time("planning", () -> work.apply(new Planning(checked, statistics, options)));
+                    Planning planning = new Planning(laps.time("shelf", () -> Parallel.await(shelved)), statistics, options);
+                    return laps.time("planning", () -> work.apply(planning));
                 }
             } finally {
                 var _ = laps.time("copies", () -> Parallel.await(withoutCopies));

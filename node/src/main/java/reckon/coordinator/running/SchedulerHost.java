@@ -1,5 +1,6 @@
 package reckon.coordinator.running;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,7 @@ import reckon.warehouse.Records;
  */
 public final class SchedulerHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
+    private static final Duration WANTED = Duration.ofSeconds(5);
 
     private static final int RECORDS_KEPT = 20;
     private static final int MOST_QUESTIONS = 2048;
@@ -72,6 +74,7 @@ public final class SchedulerHost implements AutoCloseable {
     private final SequencedMap<String, RunRecord> ended = new LinkedHashMap<>();
     private final Mailbox mailbox = new Mailbox();
     private final AtomicBoolean ledgerChanged = new AtomicBoolean();
+    private volatile long wantedUntilNanos = System.nanoTime();
     private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
     private final Majority majority;
     private final Transport transport;
@@ -142,7 +145,12 @@ public final class SchedulerHost implements AutoCloseable {
         thread.execute(guarded(() -> director.scheduler().expect(priority, now())));
     }
 
-    public void onLedgerChange() {
+    /** A request is being planned, so a new worker should join before all of its warm-up is over. */
+public void wantWorkers() {
+wantedUntilNanos = System.nanoTime() + WANTED.toNanos();
+}
+
+public void onLedgerChange() {
         if (ledgerChanged.compareAndSet(false, true)) {
             thread.execute(guarded(() -> {
                 ledgerChanged.set(false);
@@ -280,7 +288,7 @@ public final class SchedulerHost implements AutoCloseable {
                     address,
                     message instanceof Message.Invite invite
                             ? new GateMessage.Welcome(
-                                    warehouseAddress, publisher.mark().orElse(null), invite, !director.isIdle())
+                                    warehouseAddress, publisher.mark().orElse(null), invite, !director.isIdle() || System.nanoTime() - wantedUntilNanos < 0)
                             : message);
         }
 

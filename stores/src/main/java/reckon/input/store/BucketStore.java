@@ -1,5 +1,6 @@
 package reckon.input.store;
 
+import java.util.concurrent.Semaphore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,6 +44,9 @@ public final class BucketStore implements Store {
                     Runtime.getRuntime().maxMemory() / (16 << 20)),
             LEAST_AT_ONCE,
             512);
+
+    /** For all surveys of the process. */
+    private static final Semaphore PLACES = new Semaphore(MOST_AT_ONCE);
 
     /** Its handshake costs as much as many small requests. */
     private static final int FILES_A_CONNECTION = 16;
@@ -207,6 +211,9 @@ public final class BucketStore implements Store {
     @Override
     public <T> List<T> readEach(List<Entry> files, Function<Entry, T> read) {
         return Parallel.mapRequests(
-                files, Math.clamp(files.size() / FILES_A_CONNECTION, LEAST_AT_ONCE, MOST_AT_ONCE), read);
+                files, Math.clamp(files.size() / FILES_A_CONNECTION, LEAST_AT_ONCE, MOST_AT_ONCE), file -> {
+PLACES.acquireUninterruptibly();
+try { return read.apply(file); } finally { PLACES.release(); }
+});
     }
 }
