@@ -46,7 +46,13 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
 
     /** Only if there are any. */
     public int lotOf(int file) {
-        return Integer.parseInt(files, file * DIGITS, (file + 1) * DIGITS, RADIX);
+        // Planning comes here millions of times, and Integer.parseInt takes several times as long.
+int lot = 0;
+for (int at = file * DIGITS; at < (file + 1) * DIGITS; at++) {
+char digit = files.charAt(at);
+lot = lot * RADIX + (digit <= '9' ? digit - '0' : digit - 'a' + 10);
+}
+return lot;
     }
 
     public List<String> bundlesOf(int file) {

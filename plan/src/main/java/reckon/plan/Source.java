@@ -18,7 +18,11 @@ public record Source(
         Pinning pinning,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StableScan stable,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShelfHints hints) {
-    public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
+    public Source {
+files = SummedFiles.of(files);
+}
+
+public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
         this(spec, fields, files, pinning, null, null);
     }
 
@@ -96,6 +100,6 @@ public record Source(
     }
 
     public long rows() {
-        return files.stream().mapToLong(PinnedFile::rows).sum();
+        return SummedFiles.of(files).rows();
     }
 }

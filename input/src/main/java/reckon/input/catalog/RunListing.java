@@ -44,7 +44,11 @@ final class RunListing {
                     && looksAt(path);
         }
 
-        private boolean looksAt(String path) {
+        boolean mayMeet(Search other) {
+return globs.stream().map(Glob::prefix).anyMatch(own -> other.globs.stream().map(Glob::prefix).anyMatch(theirs -> own.startsWith(theirs) || theirs.startsWith(own)));
+}
+
+private boolean looksAt(String path) {
             int slash = path.lastIndexOf('/');
             return folders == null || folders.contains(path) || (slash > 0 && looksAt(path.substring(0, slash)));
         }
@@ -53,12 +57,20 @@ final class RunListing {
     private final List<Search> searches = new ArrayList<>();
     private final NavigableMap<String, PinnedFile> files = new TreeMap<>();
 
+/** Most sources share no folder, so their files are sorted in only when a later search may meet them. */
+private final List<List<AgreedFile>> unsorted = new ArrayList<>();
+
     /** Whether this search would find a file of some path. */
     static Predicate<String> searchedBy(SurveyRequest request) {
         return Search.of(request)::covers;
     }
 
-    /** The paths that the run has for a source, whose own search has found these. */
+    /** Whether no earlier search can have come across a file of this one. */
+boolean isApart(SurveyRequest request) {
+return searches.stream().noneMatch(Search.of(request)::mayMeet);
+}
+
+/** The paths that the run has for a source, whose own search has found these. */
     Set<String> pathsOf(SurveyRequest request, Set<String> found) {
         Set<String> paths = new HashSet<>();
         settledFor(Search.of(request)).forEach(file -> paths.add(file.path()));
@@ -72,10 +84,18 @@ final class RunListing {
 
     /** Refuses a source that lacks one of the run's files, or has another version of it. */
     void add(SurveyRequest request, List<AgreedFile> found) {
-        Map<String, PinnedFile> own = new HashMap<>();
-        found.forEach(file -> own.put(file.file().path(), file.file()));
         Search search = Search.of(request);
-        settledFor(search).forEach(settled -> {
+if (!isApart(request)) {
+requireSettledFilesAmong(found, search);
+}
+searches.add(search);
+unsorted.add(found);
+}
+
+private void requireSettledFilesAmong(List<AgreedFile> found, Search search) {
+Map<String, PinnedFile> own = new HashMap<>();
+found.forEach(file -> own.put(file.file().path(), file.file()));
+settledFor(search).forEach(settled -> {
             PinnedFile now = own.get(settled.path());
             if (now == null
                     || now.bytes() != settled.bytes()
@@ -86,11 +106,12 @@ final class RunListing {
                                 + " has changed or gone while the run was admitted. Repeat the command when the input is complete.");
             }
         });
-        searches.add(search);
-        files.putAll(own);
+        
     }
 
     private Stream<PinnedFile> settledFor(Search search) {
+unsorted.forEach(found -> found.forEach(file -> files.put(file.file().path(), file.file())));
+unsorted.clear();
         return search.globs().stream()
                 .map(Glob::prefix)
                 .distinct()

@@ -1,5 +1,10 @@
 package reckon.input.facts;
 
+import reckon.input.Parallel;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,7 +47,9 @@ public final class StoredSurveys {
 
     record SharedLayout(long id) {}
 
-    private final Shelf shelf;
+    private static final Duration LONG_LISTING = Duration.ofMillis(250);
+
+private final Shelf shelf;
     private final String root;
     private final Mounts mounts;
     private final Name group;
@@ -51,12 +58,23 @@ public final class StoredSurveys {
 
     private final Map<String, Fact> facts = new HashMap<>();
 
-    private StoredSurveys(Shelf shelf, String root, SourceSpec spec) {
+    private final CompletableFuture<Void> wanted = new CompletableFuture<>();
+    private final Future<Map<Name, Entry>> stored;
+
+    /** To be made before the listing. If that takes a while, the shelf's index is fetched meanwhile. */
+    public StoredSurveys(Shelf shelf, String root, SourceSpec spec) {
         this.shelf = shelf;
         this.root = root;
         mounts = Mounts.of(root);
         group = shelf.name(new Surveys(
                 spec.format(), spec.options(), mounts.placeOf(spec.globs().getFirst())));
+        stored = wanted.completeOnTimeout(null, LONG_LISTING.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> Parallel.start("stored-surveys", () -> shelf.index(group)));
+    }
+
+    /** For a listing that turns out too short to be worth it. */
+    public void forgo() {
+        var _ = wanted.cancel(false);
     }
 
     /** What a survey says of a text depends on the other files, some of which decide its types. */
@@ -69,23 +87,17 @@ public final class StoredSurveys {
      *
      * @param describe opens some of the files
      */
-    public static Survey of(
-            Shelf shelf,
-            String root,
-            SourceSpec spec,
-            List<Store.Entry> listing,
-            Function<List<Store.Entry>, Survey> describe) {
-        StoredSurveys surveys = new StoredSurveys(shelf, root, spec);
-        surveys.recall(listing);
-        List<Store.Entry> unknown = Lists.filter(listing, file -> !surveys.facts.containsKey(file.path()));
+    public Survey of(List<Store.Entry> listing, Function<List<Store.Entry>, Survey> describe) {
+        recall(listing);
+        List<Store.Entry> unknown = Lists.filter(listing, file -> !facts.containsKey(file.path()));
         if (unknown.isEmpty()) {
-            return surveys.surveyOf(listing);
+            return surveyOf(listing);
         }
         Instant start = Instant.now();
         Survey fresh = describe.apply(unknown);
-        surveys.learn(fresh, unknown);
-        shelf.later(() -> surveys.store(unknown, start));
-        return surveys.surveyOf(listing).after(fresh.unreadable());
+        learn(fresh, unknown);
+        shelf.later(() -> store(unknown, start));
+        return surveyOf(listing).after(fresh.unreadable());
     }
 
     private Name nameOf(Store.Entry file) {
@@ -99,7 +111,8 @@ public final class StoredSurveys {
 
     private void recall(List<Store.Entry> listing) {
         record Found(String path, Entry entry) {}
-        Map<Name, Entry> index = shelf.index(group);
+        var _ = wanted.complete(null);
+Map<Name, Entry> index = Parallel.await(stored);
         if (index.isEmpty()) {
             return;
         }

@@ -54,6 +54,7 @@ public final class ParquetSurvey {
     private final Map<List<Object>, Group> groups = new HashMap<>();
     private final AtomicInteger longestFooterBytes = new AtomicInteger();
     private long schemaBytes;
+private volatile boolean hasManyFiles;
     private volatile @Nullable Group last;
 
     private record Found(Store.Entry entry, String fingerprint, long glimpse, long rows, int pieces, Group group) {}
@@ -94,7 +95,8 @@ public final class ParquetSurvey {
     }
 
     Survey of(List<Store.Entry> entries, Runnable onFile) {
-        SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
+        hasManyFiles = entries.size() > store.parallelism();
+SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
         List<SurveyedFile> files = new ArrayList<>();
         List<Unreadable> unreadable = new ArrayList<>();
         for (Found found : Unreadable.without(
@@ -142,8 +144,7 @@ public final class ParquetSurvey {
 
     /** The files of a source have like footers, and with many files any more bytes than those would fill the link. */
     private Trailer trailerOf(OpenFile file) {
-        int longest = longestFooterBytes.get();
-        if (longest > 0) {
+        int longest = longestFooterBytes.get(); if (longest > 0 || hasManyFiles) {
             file.readEndAlone();
         }
         Trailer trailer = longest > 0

@@ -123,12 +123,13 @@ if (request.spec().published()) {
                     SpreadSite::faultsIn));
         }
         List<Unreadable> others = new ArrayList<>();
+Optional<StoredSurveys> stored = shelf.keeps() && StoredSurveys.suit(request.spec()) ? Optional.of(new StoredSurveys(shelf, request.root(), request.spec())) : Optional.empty();
         return Unreadable.unless(
                         "",
                         () -> {
                             List<Store.Entry> entries = local.list(request, others::add);
 onListed.accept(entries);
-return recallOrDescribe(request, entries);
+return recallOrDescribe(request, entries, stored);
                         },
                         others::add)
                 .orElseGet(() -> new Survey(List.of(), List.of()))
@@ -140,13 +141,15 @@ return recallOrDescribe(request, entries);
     }
 
     /** A few files are opened as quickly as the shelf is. */
-    private Survey recallOrDescribe(SurveyRequest request, List<Store.Entry> entries) {
-        return shelf.keeps() && entries.size() > LEAST_SHARE && StoredSurveys.suit(request.spec())
-                ? StoredSurveys.of(shelf, request.root(), request.spec(), entries, some -> describe(request, some))
-                : describe(request, entries);
-    }
+    private Survey recallOrDescribe(SurveyRequest request, List<Store.Entry> entries, Optional<StoredSurveys> stored) {
+if (stored.isPresent() && entries.size() > LEAST_SHARE) {
+return stored.get().of(entries, some -> describe(request, some));
+}
+stored.ifPresent(StoredSurveys::forgo);
+return describe(request, entries);
+}
 
-    private Survey describe(SurveyRequest request, List<Store.Entry> entries) {
+private Survey describe(SurveyRequest request, List<Store.Entry> entries) {
         if (entries.isEmpty()) {
             return local.describe(request, entries);
         }

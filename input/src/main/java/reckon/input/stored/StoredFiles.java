@@ -93,16 +93,23 @@ public final class StoredFiles {
                         >= source.files().get(file).pieces();
     }
 
-    public ShelfHints hints() {
+    private static ShelfHints.Lot lotOf(List<Part> own, List<Part> counted) {
+long bytes = 0;
+long rows = 0;
+for (Part part : counted) {
+bytes += part.bytes();
+rows += part.rows();
+}
+return new ShelfHints.Lot(own.size() == 1 ? List.of(own.getFirst().bundle()) : Lists.distinct(Lists.map(own, Part::bundle)), bytes, rows);
+}
+
+public ShelfHints hints() {
         List<ShelfHints.Lot> lots = new ArrayList<>();
         SortedMap<Integer, List<Integer>> ends = new TreeMap<>();
         for (int file = 0; file < parts.size(); file++) {
             List<Part> own = partsOf(file);
             List<Part> counted = isWhole(file) ? own : List.of();
-            lots.add(new ShelfHints.Lot(
-                    Lists.distinct(Lists.map(own, Part::bundle)),
-                    counted.stream().mapToLong(Part::bytes).sum(),
-                    counted.stream().mapToLong(Part::rows).sum()));
+            lots.add(lotOf(own, counted));
             if (own.size() > 1 || own.size() > counted.size()) {
                 ends.put(file, Lists.map(own, Part::endPiece));
             }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -95,7 +96,36 @@ class SpreadSiteTest extends InputFixture {
     }
 
     @Test
-    void theSharesOfWorkersThatAreAllSlowAreReadOnce() {
+void aWorkerThatJoinsLaterTakesSharesAndAQuickOneTakesMoreAtOnce() {
+RemoteSite paused = new Worker("in", -1);
+RemoteSite late = new Worker("in", 0) {
+@Override
+public int mostAtOnce() { return 4; }
+};
+// Once it has answered twice, the late one answers only when it holds four.
+List<Runnable> held = new ArrayList<>();
+List<Integer> shares = IntStream.range(0, 10).boxed().toList();
+var dealer = new Dealer<Integer, Integer>(
+List.of(paused),
+List.of(),
+(worker, share) -> {
+var answer = new CompletableFuture<Optional<Integer>>();
+if (worker.equals(late)) {
+held.add(() -> answer.complete(Optional.of(share)));
+if (held.size() <= 2 || held.size() >= 6) {
+held.forEach(Runnable::run);
+}
+}
+return answer;
+},
+(_, _) -> 0,
+clockNanos);
+assertThat(Lists.map(dealer.deal(shares, Duration.ZERO, () -> List.of(paused, late)), Optional::orElseThrow)).isEqualTo(shares);
+assertThat(dealer.laggards()).containsExactly(paused);
+}
+
+@Test
+void theSharesOfWorkersThatAreAllSlowAreReadOnce() {
         clockNanos = answeredNanos::get;
         assertThat(pin(Map.of("a", new Worker("in", 700), "b", new Worker("in", 1400)))
                         .files())
@@ -178,7 +208,7 @@ class SpreadSiteTest extends InputFixture {
                 });
     }
 
-    private final class Worker implements RemoteSite {
+    private class Worker implements RemoteSite {
         private final String root;
         private final long delayMillis;
 

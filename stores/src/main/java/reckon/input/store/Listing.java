@@ -86,7 +86,7 @@ final class Listing {
     }
 
     /** For a store that lists all objects with a prefix. Any thread may call it. */
-    synchronized void offer(Store.Entry entry) {
+    void offer(Store.Entry entry) {
         notice(entry.path());
         if (entry.path().startsWith(prefix())) {
             pass(entry.path());
