@@ -55,10 +55,12 @@ public final class RemoteSites {
         this.clockNanos = clockNanos;
     }
 
-    public RemoteSite at(String address, int slots, Predicate<String> isAlive) { return new RemoteSite() {
-@Override
-public int mostAtOnce() { return Math.min(2 * slots, SiteService.MOST_SURVEYS); }
-
+    public RemoteSite at(String address, int slots, Predicate<String> isAlive) {
+        return new RemoteSite() {
+            @Override
+            public int mostAtOnce() {
+                return Math.min(2 * slots, SiteService.MOST_SURVEYS);
+            }
 
             @Override
             public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {

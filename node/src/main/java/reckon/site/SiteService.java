@@ -19,9 +19,9 @@ import reckon.plan.ReckonException;
 /** A worker's answers about the input that it can read. */
 public final class SiteService {
     /** That one request has under way. */
-static final int MOST_SURVEYS = 16;
+    static final int MOST_SURVEYS = 16;
 
-private static final int THREADS = 2 * MOST_SURVEYS;
+    private static final int THREADS = 2 * MOST_SURVEYS;
     private static final Duration BETWEEN_SIGNS = Duration.ofSeconds(2);
 
     private final InputRoots roots;

@@ -21,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.input.csv.ByteMasks;
 import reckon.parquet.SnappyTrial;
+import reckon.plan.Lists;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
 import reckon.task.Kernel;
@@ -45,6 +46,10 @@ final class IdleWarmUp {
 
     /** A smaller worker scans too little to repay them. */
     static final long LEAST_HEAP_FOR_TRIALS = 1L << 30;
+
+    /** Such a worker has cores to spare for its first steps, so it takes them side by side, and beside its first run. */
+    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4
+            && Runtime.getRuntime().maxMemory() > 4L << 30;
 
     private static final double QUIET_LOAD = 0.5;
     /** A cluster that was started for one run has its tasks by then. */
@@ -96,8 +101,16 @@ final class IdleWarmUp {
             steps.addAll(TRIALS);
         }
         steps.add(Step.round(_ -> kernel.warmUp(0)));
+        if (HAS_SPARE_CORES) {
+            Step first = warmUp.sideBySide(steps);
+            steps.clear();
+            steps.add(first);
+            var _ = thread(IdleWarmUp::warmStore);
+        }
         int atOnce = steps.size();
-        steps.add(Step.round(_ -> warmStore()));
+        if (!HAS_SPARE_CORES) {
+            steps.add(Step.round(_ -> warmStore()));
+        }
         if (runs.fits()) {
             IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(Step.round(stop -> runs.play(round, stop))));
             steps.addAll(Collections.nCopies(TRAFFIC_ROUNDS, Step.round(traffic)));
@@ -106,17 +119,36 @@ final class IdleWarmUp {
         }
         // Else the first run would stop to collect what the warm-up left.
         steps.add(Step.round(_ -> System.gc()));
-        Thread.ofPlatform()
+        var _ = thread(() -> {
+            try (runs) {
+                warmUp.run(steps, atOnce);
+            }
+        });
+        return warmUp;
+    }
+
+    private static Thread thread(Runnable work) {
+        return Thread.ofPlatform()
                 .name("warm-up")
                 .stackSize(Kernel.STACK_BYTES)
                 .daemon()
                 .uncaughtExceptionHandler((_, failure) -> LOG.warn("The warm-up failed", failure))
-                .start(() -> {
-                    try (runs) {
-                        warmUp.run(steps, atOnce);
-                    }
-                });
-        return warmUp;
+                .start(work);
+    }
+
+    /** One step of them all. Its trials give way to no run, and so no run waits for them. */
+    Step sideBySide(List<Step> steps) {
+        List<Thread> threads =
+                Lists.map(steps, step -> thread(() -> step.action().test(() -> closed)));
+        return Step.round(_ -> {
+            try {
+                for (Thread thread : threads) {
+                    thread.join();
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
     }
 
     private static boolean isQuiet() {

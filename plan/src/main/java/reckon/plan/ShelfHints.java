@@ -47,12 +47,12 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
     /** Only if there are any. */
     public int lotOf(int file) {
         // Planning comes here millions of times, and Integer.parseInt takes several times as long.
-int lot = 0;
-for (int at = file * DIGITS; at < (file + 1) * DIGITS; at++) {
-char digit = files.charAt(at);
-lot = lot * RADIX + (digit <= '9' ? digit - '0' : digit - 'a' + 10);
-}
-return lot;
+        int lot = 0;
+        for (int at = file * DIGITS; at < (file + 1) * DIGITS; at++) {
+            char digit = files.charAt(at);
+            lot = lot * RADIX + (digit <= '9' ? digit - '0' : digit - 'a' + 10);
+        }
+        return lot;
     }
 
     public List<String> bundlesOf(int file) {

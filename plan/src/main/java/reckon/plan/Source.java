@@ -19,10 +19,10 @@ public record Source(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StableScan stable,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShelfHints hints) {
     public Source {
-files = SummedFiles.of(files);
-}
+        files = SummedFiles.of(files);
+    }
 
-public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
+    public Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, Pinning pinning) {
         this(spec, fields, files, pinning, null, null);
     }
 

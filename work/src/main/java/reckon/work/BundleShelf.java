@@ -58,7 +58,8 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
                 indexes.put(bundle, index);
             });
         }
-        Map<Name, Entry> entries = HashMap.newHashMap(oldestFirst.stream().mapToInt(BundleId::entries).sum());
+        Map<Name, Entry> entries = HashMap.newHashMap(
+                oldestFirst.stream().mapToInt(BundleId::entries).sum());
         for (String bundle : Lists.map(oldestFirst, BundleId::toString)) {
             BundleIndex.decode(bundle, indexes.getOrDefault(bundle, new byte[0]))
                     .forEach(entry -> entries.put(entry.name(), entry));

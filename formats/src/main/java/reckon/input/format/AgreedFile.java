@@ -37,7 +37,9 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
      */
     public static List<AgreedFile> of(List<Survey> surveys, List<String> machines) {
         // Each survey is sorted, so in this order little is left to sort.
-        Map<String, Holders> files = LinkedHashMap.newLinkedHashMap(surveys.isEmpty() ? 0 : surveys.getFirst().files().size()); Map<Layout, Layout> shared = new HashMap<>();
+        Map<String, Holders> files = LinkedHashMap.newLinkedHashMap(
+                surveys.isEmpty() ? 0 : surveys.getFirst().files().size());
+        Map<Layout, Layout> shared = new HashMap<>();
         for (int site = 0; site < surveys.size(); site++) {
             // Sizes and votes differ from site to site, and would keep equal layouts from being stored once.
             List<Layout> layouts = surveys.get(site).layouts().stream()

@@ -198,10 +198,12 @@ public final class RunInput {
     /** A survey that has met other files than the run has is made again, since all of its files have had a say in it. */
     SortedMap<String, Survey> surveyAsListed(SurveyRequest request) {
         SortedMap<String, Survey> bySite = survey(request);
-        if (listing.isApart(request) && bySite.values().stream().allMatch(survey -> survey.unreadable().isEmpty())) {
-return bySite;
-}
-Set<String> met = new HashSet<>();
+        if (listing.isApart(request)
+                && bySite.values().stream()
+                        .allMatch(survey -> survey.unreadable().isEmpty())) {
+            return bySite;
+        }
+        Set<String> met = new HashSet<>();
         for (Survey survey : bySite.values()) {
             survey.files().forEach(file -> met.add(file.path()));
             survey.unreadable().forEach(file -> met.add(file.path()));

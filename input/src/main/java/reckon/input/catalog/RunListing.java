@@ -45,10 +45,14 @@ final class RunListing {
         }
 
         boolean mayMeet(Search other) {
-return globs.stream().map(Glob::prefix).anyMatch(own -> other.globs.stream().map(Glob::prefix).anyMatch(theirs -> own.startsWith(theirs) || theirs.startsWith(own)));
-}
+            return globs.stream()
+                    .map(Glob::prefix)
+                    .anyMatch(own -> other.globs.stream()
+                            .map(Glob::prefix)
+                            .anyMatch(theirs -> own.startsWith(theirs) || theirs.startsWith(own)));
+        }
 
-private boolean looksAt(String path) {
+        private boolean looksAt(String path) {
             int slash = path.lastIndexOf('/');
             return folders == null || folders.contains(path) || (slash > 0 && looksAt(path.substring(0, slash)));
         }
@@ -57,8 +61,8 @@ private boolean looksAt(String path) {
     private final List<Search> searches = new ArrayList<>();
     private final NavigableMap<String, PinnedFile> files = new TreeMap<>();
 
-/** Most sources share no folder, so their files are sorted in only when a later search may meet them. */
-private final List<List<AgreedFile>> unsorted = new ArrayList<>();
+    /** Most sources share no folder, so their files are sorted in only when a later search may meet them. */
+    private final List<List<AgreedFile>> unsorted = new ArrayList<>();
 
     /** Whether this search would find a file of some path. */
     static Predicate<String> searchedBy(SurveyRequest request) {
@@ -66,11 +70,11 @@ private final List<List<AgreedFile>> unsorted = new ArrayList<>();
     }
 
     /** Whether no earlier search can have come across a file of this one. */
-boolean isApart(SurveyRequest request) {
-return searches.stream().noneMatch(Search.of(request)::mayMeet);
-}
+    boolean isApart(SurveyRequest request) {
+        return searches.stream().noneMatch(Search.of(request)::mayMeet);
+    }
 
-/** The paths that the run has for a source, whose own search has found these. */
+    /** The paths that the run has for a source, whose own search has found these. */
     Set<String> pathsOf(SurveyRequest request, Set<String> found) {
         Set<String> paths = new HashSet<>();
         settledFor(Search.of(request)).forEach(file -> paths.add(file.path()));
@@ -85,17 +89,17 @@ return searches.stream().noneMatch(Search.of(request)::mayMeet);
     /** Refuses a source that lacks one of the run's files, or has another version of it. */
     void add(SurveyRequest request, List<AgreedFile> found) {
         Search search = Search.of(request);
-if (!isApart(request)) {
-requireSettledFilesAmong(found, search);
-}
-searches.add(search);
-unsorted.add(found);
-}
+        if (!isApart(request)) {
+            requireSettledFilesAmong(found, search);
+        }
+        searches.add(search);
+        unsorted.add(found);
+    }
 
-private void requireSettledFilesAmong(List<AgreedFile> found, Search search) {
-Map<String, PinnedFile> own = new HashMap<>();
-found.forEach(file -> own.put(file.file().path(), file.file()));
-settledFor(search).forEach(settled -> {
+    private void requireSettledFilesAmong(List<AgreedFile> found, Search search) {
+        Map<String, PinnedFile> own = new HashMap<>();
+        found.forEach(file -> own.put(file.file().path(), file.file()));
+        settledFor(search).forEach(settled -> {
             PinnedFile now = own.get(settled.path());
             if (now == null
                     || now.bytes() != settled.bytes()
@@ -106,12 +110,11 @@ settledFor(search).forEach(settled -> {
                                 + " has changed or gone while the run was admitted. Repeat the command when the input is complete.");
             }
         });
-        
     }
 
     private Stream<PinnedFile> settledFor(Search search) {
-unsorted.forEach(found -> found.forEach(file -> files.put(file.file().path(), file.file())));
-unsorted.clear();
+        unsorted.forEach(found -> found.forEach(file -> files.put(file.file().path(), file.file())));
+        unsorted.clear();
         return search.globs().stream()
                 .map(Glob::prefix)
                 .distinct()

@@ -39,9 +39,11 @@ final class CopyNames {
 
     /** Those that differ only in marks, and those of which one has the other's words and some more in one place. */
     static List<Pair> among(List<PinnedFile> files, Function<PinnedFile, String> pathOf) {
-        Map<String, List<PinnedFile>> byWords = HashMap.newHashMap(files.size()); Map<String, List<PinnedFile>> byUnmarkedWords = LinkedHashMap.newLinkedHashMap(files.size());
+        Map<String, List<PinnedFile>> byWords = HashMap.newHashMap(files.size());
+        Map<String, List<PinnedFile>> byUnmarkedWords = LinkedHashMap.newLinkedHashMap(files.size());
         BitSet lengths = new BitSet();
-        for (PinnedFile file : files) { List<String> words = wordsOf(pathOf.apply(file));
+        for (PinnedFile file : files) {
+            List<String> words = wordsOf(pathOf.apply(file));
             lengths.set(words.size());
             String name = String.join(" ", words);
             // Every mark has one of these.

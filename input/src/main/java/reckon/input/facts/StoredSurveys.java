@@ -1,11 +1,7 @@
 package reckon.input.facts;
 
-import reckon.input.Parallel;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +15,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import reckon.input.Parallel;
 import reckon.input.Scratch;
 import reckon.input.format.Layout;
 import reckon.input.format.Survey;
@@ -49,7 +49,7 @@ public final class StoredSurveys {
 
     private static final Duration LONG_LISTING = Duration.ofMillis(250);
 
-private final Shelf shelf;
+    private final Shelf shelf;
     private final String root;
     private final Mounts mounts;
     private final Name group;
@@ -112,7 +112,7 @@ private final Shelf shelf;
     private void recall(List<Store.Entry> listing) {
         record Found(String path, Entry entry) {}
         var _ = wanted.complete(null);
-Map<Name, Entry> index = Parallel.await(stored);
+        Map<Name, Entry> index = Parallel.await(stored);
         if (index.isEmpty()) {
             return;
         }

@@ -54,7 +54,7 @@ public final class ParquetSurvey {
     private final Map<List<Object>, Group> groups = new HashMap<>();
     private final AtomicInteger longestFooterBytes = new AtomicInteger();
     private long schemaBytes;
-private volatile boolean hasManyFiles;
+    private volatile boolean hasManyFiles;
     private volatile @Nullable Group last;
 
     private record Found(Store.Entry entry, String fingerprint, long glimpse, long rows, int pieces, Group group) {}
@@ -96,7 +96,7 @@ private volatile boolean hasManyFiles;
 
     Survey of(List<Store.Entry> entries, Runnable onFile) {
         hasManyFiles = entries.size() > store.parallelism();
-SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
+        SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
         List<SurveyedFile> files = new ArrayList<>();
         List<Unreadable> unreadable = new ArrayList<>();
         for (Found found : Unreadable.without(
@@ -144,7 +144,8 @@ SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
 
     /** The files of a source have like footers, and with many files any more bytes than those would fill the link. */
     private Trailer trailerOf(OpenFile file) {
-        int longest = longestFooterBytes.get(); if (longest > 0 || hasManyFiles) {
+        int longest = longestFooterBytes.get();
+        if (longest > 0 || hasManyFiles) {
             file.readEndAlone();
         }
         Trailer trailer = longest > 0

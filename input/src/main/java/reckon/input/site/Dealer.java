@@ -1,11 +1,10 @@
 package reckon.input.site;
 
-import java.util.function.Supplier;
-import java.util.Collections;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 import reckon.input.Parallel;
 import reckon.plan.Lists;
@@ -36,8 +36,8 @@ final class Dealer<S, A> {
 
     private static final int MOST_AT_ONCE = 3;
     private static final int TIMES_THE_USUAL = 3;
-private static final int FIRST_PLACES = 2;
-private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final int FIRST_PLACES = 2;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
     private final class Share {
         final S work;
@@ -63,12 +63,12 @@ private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
     private record Call(RemoteSite worker, int share, long askedNanos) {}
 
     /** For each worker, how many shares it may have at once. */
-private final Map<RemoteSite, Integer> places = new HashMap<>();
+    private final Map<RemoteSite, Integer> places = new HashMap<>();
 
-/** A worker is here once for each of its free places. */
-private final Deque<RemoteSite> idle = new ArrayDeque<>();
+    /** A worker is here once for each of its free places. */
+    private final Deque<RemoteSite> idle = new ArrayDeque<>();
 
-private final Set<RemoteSite> gone = new HashSet<>();
+    private final Set<RemoteSite> gone = new HashSet<>();
     private final Set<RemoteSite> doubted;
     private final BiFunction<RemoteSite, S, CompletableFuture<Optional<A>>> ask;
     private final ToIntBiFunction<S, A> faultsIn;
@@ -89,43 +89,43 @@ private final Set<RemoteSite> gone = new HashSet<>();
             BiFunction<RemoteSite, S, CompletableFuture<Optional<A>>> ask,
             ToIntBiFunction<S, A> faultsIn,
             LongSupplier clockNanos) {
-        
+
         this.doubted = new HashSet<>(laggards);
         this.ask = ask;
         this.faultsIn = faultsIn;
         this.clockNanos = clockNanos;
-welcome(workers);
-}
+        welcome(workers);
+    }
 
-private void welcome(List<RemoteSite> workers) {
-List<RemoteSite> fresh = Lists.filter(workers, worker -> !places.containsKey(worker));
-for (int place = 0; place < FIRST_PLACES; place++) {
-fresh.forEach(this::addPlace);
-}
-}
+    private void welcome(List<RemoteSite> workers) {
+        List<RemoteSite> fresh = Lists.filter(workers, worker -> !places.containsKey(worker));
+        for (int place = 0; place < FIRST_PLACES; place++) {
+            fresh.forEach(this::addPlace);
+        }
+    }
 
-private void addPlace(RemoteSite worker) {
-if (places.getOrDefault(worker, 0) < worker.mostAtOnce()) {
-places.merge(worker, 1, Integer::sum);
-idle.add(worker);
-}
-}
+    private void addPlace(RemoteSite worker) {
+        if (places.getOrDefault(worker, 0) < worker.mostAtOnce()) {
+            places.merge(worker, 1, Integer::sum);
+            idle.add(worker);
+        }
+    }
 
     /**
      * The best answers in the shares' order, empty where all workers were silent. It throws if a share had only errors.
      *
      * @param patience the least time after which a share is late
-* @param workers is asked now and then for any that have joined
-*/
-List<Optional<A>> deal(List<S> work, Duration patience, Supplier<List<RemoteSite>> workers) {
+     * @param workers is asked now and then for any that have joined
+     */
+    List<Optional<A>> deal(List<S> work, Duration patience, Supplier<List<RemoteSite>> workers) {
         work.forEach(share -> shares.add(new Share(share)));
         long lookedNanos = System.nanoTime();
-while (true) {
-if (System.nanoTime() - lookedNanos >= BETWEEN_LOOKS.toNanos()) {
-welcome(workers.get());
-lookedNanos = System.nanoTime();
-}
- long waitNanos =
+        while (true) {
+            if (System.nanoTime() - lookedNanos >= BETWEEN_LOOKS.toNanos()) {
+                welcome(workers.get());
+                lookedNanos = System.nanoTime();
+            }
+            long waitNanos =
                     handOut(Math.max(patience.toNanos(), TIMES_THE_USUAL * answeredNanos / Math.max(1, answered)));
             for (int share = 0; share < shares.size() && !isAnyAwaited(); share++) {
                 if (shares.get(share).isOpen()) {
@@ -149,7 +149,8 @@ lookedNanos = System.nanoTime();
         return calls.values().stream()
                 .map(Call::worker)
                 .distinct()
-                .filter(worker -> doubted.contains(worker) || Collections.frequency(idle, worker) < places.getOrDefault(worker, 0))
+                .filter(worker -> doubted.contains(worker)
+                        || Collections.frequency(idle, worker) < places.getOrDefault(worker, 0))
                 .toList();
     }
 
@@ -201,10 +202,13 @@ lookedNanos = System.nanoTime();
         if (!threw && reply.answer().isEmpty()) {
             // A worker that is gone says nothing of its share.
             doubted.add(call.worker());
-gone.add(call.worker());
-idle.removeIf(gone::contains);
-return; }
-if (!gone.contains(call.worker())) { idle.add(call.worker()); }
+            gone.add(call.worker());
+            idle.removeIf(gone::contains);
+            return;
+        }
+        if (!gone.contains(call.worker())) {
+            idle.add(call.worker());
+        }
         int faults = threw
                 ? Integer.MAX_VALUE
                 : faultsIn.applyAsInt(share.work, reply.answer().orElseThrow());
@@ -218,7 +222,9 @@ if (!gone.contains(call.worker())) { idle.add(call.worker()); }
         } else {
             answeredNanos += clockNanos.getAsLong() - call.askedNanos();
             answered++;
-if (!doubted.contains(call.worker())) { addPlace(call.worker()); }
+            if (!doubted.contains(call.worker())) {
+                addPlace(call.worker());
+            }
         }
     }
 }

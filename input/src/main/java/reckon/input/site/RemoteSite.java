@@ -21,8 +21,10 @@ public interface RemoteSite {
     CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection);
 
     /** How many shares of a survey keep it busy. */
-default int mostAtOnce() { return 1; }
+    default int mostAtOnce() {
+        return 1;
+    }
 
-/** Tells a machine that is slow to answer from one that is paused or cut off. It may block for a moment. */
+    /** Tells a machine that is slow to answer from one that is paused or cut off. It may block for a moment. */
     boolean sendsHeartbeats();
 }

@@ -1,14 +1,13 @@
 package reckon.input.site;
 
-import reckon.input.Parallel;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
+import reckon.input.Parallel;
 import reckon.input.facts.StoredSurveys;
 import reckon.input.format.FileFormat;
 import reckon.input.format.Layout;
@@ -114,7 +114,7 @@ public final class SpreadSite implements InputSite {
     }
 
     private Survey listAndSurvey(SurveyRequest request, Consumer<List<Store.Entry>> onListed) {
-if (request.spec().published()) {
+        if (request.spec().published()) {
             return joined(spread(
                     dealt(request.published(), sharesFor(request.published().size())),
                     PATIENCE,
@@ -123,13 +123,15 @@ if (request.spec().published()) {
                     SpreadSite::faultsIn));
         }
         List<Unreadable> others = new ArrayList<>();
-Optional<StoredSurveys> stored = shelf.keeps() && StoredSurveys.suit(request.spec()) ? Optional.of(new StoredSurveys(shelf, request.root(), request.spec())) : Optional.empty();
+        Optional<StoredSurveys> stored = shelf.keeps() && StoredSurveys.suit(request.spec())
+                ? Optional.of(new StoredSurveys(shelf, request.root(), request.spec()))
+                : Optional.empty();
         return Unreadable.unless(
                         "",
                         () -> {
                             List<Store.Entry> entries = local.list(request, others::add);
-onListed.accept(entries);
-return recallOrDescribe(request, entries, stored);
+                            onListed.accept(entries);
+                            return recallOrDescribe(request, entries, stored);
                         },
                         others::add)
                 .orElseGet(() -> new Survey(List.of(), List.of()))
@@ -142,14 +144,14 @@ return recallOrDescribe(request, entries, stored);
 
     /** A few files are opened as quickly as the shelf is. */
     private Survey recallOrDescribe(SurveyRequest request, List<Store.Entry> entries, Optional<StoredSurveys> stored) {
-if (stored.isPresent() && entries.size() > LEAST_SHARE) {
-return stored.get().of(entries, some -> describe(request, some));
-}
-stored.ifPresent(StoredSurveys::forgo);
-return describe(request, entries);
-}
+        if (stored.isPresent() && entries.size() > LEAST_SHARE) {
+            return stored.get().of(entries, some -> describe(request, some));
+        }
+        stored.ifPresent(StoredSurveys::forgo);
+        return describe(request, entries);
+    }
 
-private Survey describe(SurveyRequest request, List<Store.Entry> entries) {
+    private Survey describe(SurveyRequest request, List<Store.Entry> entries) {
         if (entries.isEmpty()) {
             return local.describe(request, entries);
         }

@@ -94,16 +94,19 @@ public final class StoredFiles {
     }
 
     private static ShelfHints.Lot lotOf(List<Part> own, List<Part> counted) {
-long bytes = 0;
-long rows = 0;
-for (Part part : counted) {
-bytes += part.bytes();
-rows += part.rows();
-}
-return new ShelfHints.Lot(own.size() == 1 ? List.of(own.getFirst().bundle()) : Lists.distinct(Lists.map(own, Part::bundle)), bytes, rows);
-}
+        long bytes = 0;
+        long rows = 0;
+        for (Part part : counted) {
+            bytes += part.bytes();
+            rows += part.rows();
+        }
+        return new ShelfHints.Lot(
+                own.size() == 1 ? List.of(own.getFirst().bundle()) : Lists.distinct(Lists.map(own, Part::bundle)),
+                bytes,
+                rows);
+    }
 
-public ShelfHints hints() {
+    public ShelfHints hints() {
         List<ShelfHints.Lot> lots = new ArrayList<>();
         SortedMap<Integer, List<Integer>> ends = new TreeMap<>();
         for (int file = 0; file < parts.size(); file++) {

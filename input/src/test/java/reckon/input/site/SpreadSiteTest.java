@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import reckon.input.Input;
@@ -91,41 +91,45 @@ class SpreadSiteTest extends InputFixture {
                     }
                     return TimeUnit.MILLISECONDS.toNanos(millis.hasNext() ? millis.next() : 1400);
                 });
-        assertThat(dealer.deal(List.of("quick", "slow"), Duration.ZERO, List::of)).allMatch(Optional::isPresent);
+        assertThat(dealer.deal(List.of("quick", "slow"), Duration.ZERO, List::of))
+                .allMatch(Optional::isPresent);
         assertThat(dealt).containsExactly("quick", "slow");
     }
 
     @Test
-void aWorkerThatJoinsLaterTakesSharesAndAQuickOneTakesMoreAtOnce() {
-RemoteSite paused = new Worker("in", -1);
-RemoteSite late = new Worker("in", 0) {
-@Override
-public int mostAtOnce() { return 4; }
-};
-// Once it has answered twice, the late one answers only when it holds four.
-List<Runnable> held = new ArrayList<>();
-List<Integer> shares = IntStream.range(0, 10).boxed().toList();
-var dealer = new Dealer<Integer, Integer>(
-List.of(paused),
-List.of(),
-(worker, share) -> {
-var answer = new CompletableFuture<Optional<Integer>>();
-if (worker.equals(late)) {
-held.add(() -> answer.complete(Optional.of(share)));
-if (held.size() <= 2 || held.size() >= 6) {
-held.forEach(Runnable::run);
-}
-}
-return answer;
-},
-(_, _) -> 0,
-clockNanos);
-assertThat(Lists.map(dealer.deal(shares, Duration.ZERO, () -> List.of(paused, late)), Optional::orElseThrow)).isEqualTo(shares);
-assertThat(dealer.laggards()).containsExactly(paused);
-}
+    void aWorkerThatJoinsLaterTakesSharesAndAQuickOneTakesMoreAtOnce() {
+        RemoteSite paused = new Worker("in", -1);
+        RemoteSite late = new Worker("in", 0) {
+            @Override
+            public int mostAtOnce() {
+                return 4;
+            }
+        };
+        // Once it has answered twice, the late one answers only when it holds four.
+        List<Runnable> held = new ArrayList<>();
+        List<Integer> shares = IntStream.range(0, 10).boxed().toList();
+        var dealer = new Dealer<Integer, Integer>(
+                List.of(paused),
+                List.of(),
+                (worker, share) -> {
+                    var answer = new CompletableFuture<Optional<Integer>>();
+                    if (worker.equals(late)) {
+                        held.add(() -> answer.complete(Optional.of(share)));
+                        if (held.size() <= 2 || held.size() >= 6) {
+                            held.forEach(Runnable::run);
+                        }
+                    }
+                    return answer;
+                },
+                (_, _) -> 0,
+                clockNanos);
+        assertThat(Lists.map(dealer.deal(shares, Duration.ZERO, () -> List.of(paused, late)), Optional::orElseThrow))
+                .isEqualTo(shares);
+        assertThat(dealer.laggards()).containsExactly(paused);
+    }
 
-@Test
-void theSharesOfWorkersThatAreAllSlowAreReadOnce() {
+    @Test
+    void theSharesOfWorkersThatAreAllSlowAreReadOnce() {
         clockNanos = answeredNanos::get;
         assertThat(pin(Map.of("a", new Worker("in", 700), "b", new Worker("in", 1400)))
                         .files())

@@ -10,13 +10,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.checks.WorkerReads;
-import reckon.coordinator.member.Absence;
 import reckon.coordinator.member.Laps;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.running.ClusterShape;
@@ -49,7 +47,6 @@ import reckon.plan.SourceSpec;
 import reckon.plan.cost.Conditions;
 import reckon.plan.night.InputRecord;
 import reckon.planner.PlanOptions;
-import reckon.planner.Rule;
 import reckon.planner.driver.Rewriter;
 import reckon.protocol.WorkerInfo;
 import reckon.s3.S3Address;
@@ -151,7 +148,15 @@ public final class ClusterPlanning {
             InputFiles input = new InputFiles(request.root(), spread, machines);
             Instant time = EarlierInput.timeOf(majority, request.usedKey()).orElse(now);
             return PlanningThread.callWithinBudget(() -> Planning.with(
-                    request, time, catalog, input, published, UNKNOWN, laps, bound -> withStoredRows(bound, request), planning -> {
+                    request,
+                    time,
+                    catalog,
+                    input,
+                    published,
+                    UNKNOWN,
+                    laps,
+                    bound -> withStoredRows(bound, request),
+                    planning -> {
                         List<WorkerInfo> workers = holders.isEmpty() ? laps.time("workers", live::all) : holders;
                         TableRoom.check(planning.pipeline().sources(), workers);
                         return work.apply(measured(vouched(planning, input, scheduler), workers, now));
@@ -176,7 +181,7 @@ public final class ClusterPlanning {
         }
         checkPlaces(request);
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
- Semaphore turn = takeTurn(Priority.LOW);
+        Semaphore turn = takeTurn(Priority.LOW);
         try {
             InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
@@ -199,7 +204,7 @@ public final class ClusterPlanning {
     /** The input of a request that {@link #with} has failed to bind, as it is now. */
     public AdmittedListing list(PipelineRequest request, Instant now, SchedulerHost scheduler) {
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
- Semaphore turn = takeTurn(Priority.parse(request.priority()));
+        Semaphore turn = takeTurn(Priority.parse(request.priority()));
         InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
         try (Catalog catalog = catalogOf(request, machines, spread)) {
             List<SourceSpec> specs = Binders.SHARED.sourcesOf(
@@ -257,7 +262,7 @@ public final class ClusterPlanning {
     }
 
     private Pipeline withStoredRows(Pipeline bound, PipelineRequest request) {
-Shelf shelf = shelfOf(request);
+        Shelf shelf = shelfOf(request);
         Pipeline pipeline = Rewriter.withStableScans(bound);
         List<Source> sources = Parallel.map(
                 pipeline.sources(),
@@ -269,7 +274,8 @@ Shelf shelf = shelfOf(request);
         return pipeline.withSources(sources);
     }
 
-    private Planning measured(Planning planning, List<WorkerInfo> workers, Instant now) { PlanOptions options = planning.options().withCluster(ClusterShape.of(workers));
+    private Planning measured(Planning planning, List<WorkerInfo> workers, Instant now) {
+        PlanOptions options = planning.options().withCluster(ClusterShape.of(workers));
         Conditions conditions = options.conditions().with(majority.read(LedgerView::measurements), now.toEpochMilli());
         return new Planning(planning.pipeline(), planning.statistics(), options.withConditions(conditions));
     }
@@ -314,6 +320,4 @@ Shelf shelf = shelfOf(request);
         throw new ReckonException(
                 ReckonException.Kind.TRANSIENT, "other requests are still being planned; their input may not answer");
     }
-
-    
 }

@@ -47,7 +47,9 @@ final class LiveWorkers {
         arrivalNanos = System.nanoTime() - BETWEEN_ARRIVALS.toNanos();
     }
 
-    private synchronized List<WorkerInfo> look() { scheduler.wantWorkers(); List<WorkerInfo> alive = scheduler.workers().stream()
+    private synchronized List<WorkerInfo> look() {
+        scheduler.wantWorkers();
+        List<WorkerInfo> alive = scheduler.workers().stream()
                 .filter(WorkerView::alive)
                 .map(WorkerView::worker)
                 .toList();

@@ -1,8 +1,5 @@
 package reckon.coordinator.planning;
 
-import reckon.planner.Rule;
-import reckon.plan.PlanningThread;
-import java.util.concurrent.CompletableFuture;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,6 +24,7 @@ import reckon.input.site.InputSite;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -34,6 +33,7 @@ import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
 import reckon.plan.night.InputRecord;
 import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
 import reckon.planner.Statistics;
 import reckon.planner.driver.Planner;
 import reckon.planner.driver.ReadFields;
@@ -69,13 +69,22 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 new InputFiles(request.root(), site, new TreeMap<>()),
                 published,
                 cluster,
-                new Laps(), UnaryOperator.identity(), work); }
+                new Laps(),
+                UnaryOperator.identity(),
+                work);
+    }
 
     /** @param withStoredRows adds what the shelf has, beside the samples */
-static <T> T with( PipelineRequest request, Instant now, Catalog catalog, InputFiles input,
+    static <T> T with(
+            PipelineRequest request,
+            Instant now,
+            Catalog catalog,
+            InputFiles input,
             PublishedView published,
             PlanOptions.Cluster cluster,
-            Laps laps, UnaryOperator<Pipeline> withStoredRows, Function<Planning, T> work) {
+            Laps laps,
+            UnaryOperator<Pipeline> withStoredRows,
+            Function<Planning, T> work) {
         try (catalog;
                 SampleTables tables = new SampleTables(catalog::sample);
                 EarlySamples<SampleTable> samples = new EarlySamples<>(request.sql(), tables::of)) {
@@ -107,7 +116,8 @@ static <T> T with( PipelineRequest request, Instant now, Catalog catalog, InputF
                         : CompletableFuture.completedFuture(checked);
                 try (SampledStatistics statistics =
                         laps.time("samples", () -> SampledStatistics.of(read, samples::of))) {
-                    Planning planning = new Planning(laps.time("shelf", () -> Parallel.await(shelved)), statistics, options);
+                    Planning planning =
+                            new Planning(laps.time("shelf", () -> Parallel.await(shelved)), statistics, options);
                     return laps.time("planning", () -> work.apply(planning));
                 }
             } finally {

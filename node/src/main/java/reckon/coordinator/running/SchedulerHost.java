@@ -146,11 +146,11 @@ public final class SchedulerHost implements AutoCloseable {
     }
 
     /** A request is being planned, so a new worker should join before all of its warm-up is over. */
-public void wantWorkers() {
-wantedUntilNanos = System.nanoTime() + WANTED.toNanos();
-}
+    public void wantWorkers() {
+        wantedUntilNanos = System.nanoTime() + WANTED.toNanos();
+    }
 
-public void onLedgerChange() {
+    public void onLedgerChange() {
         if (ledgerChanged.compareAndSet(false, true)) {
             thread.execute(guarded(() -> {
                 ledgerChanged.set(false);
@@ -288,7 +288,10 @@ public void onLedgerChange() {
                     address,
                     message instanceof Message.Invite invite
                             ? new GateMessage.Welcome(
-                                    warehouseAddress, publisher.mark().orElse(null), invite, !director.isIdle() || System.nanoTime() - wantedUntilNanos < 0)
+                                    warehouseAddress,
+                                    publisher.mark().orElse(null),
+                                    invite,
+                                    !director.isIdle() || System.nanoTime() - wantedUntilNanos < 0)
                             : message);
         }
 

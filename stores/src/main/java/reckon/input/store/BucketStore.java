@@ -1,6 +1,5 @@
 package reckon.input.store;
 
-import java.util.concurrent.Semaphore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -212,8 +212,12 @@ public final class BucketStore implements Store {
     public <T> List<T> readEach(List<Entry> files, Function<Entry, T> read) {
         return Parallel.mapRequests(
                 files, Math.clamp(files.size() / FILES_A_CONNECTION, LEAST_AT_ONCE, MOST_AT_ONCE), file -> {
-PLACES.acquireUninterruptibly();
-try { return read.apply(file); } finally { PLACES.release(); }
-});
+                    PLACES.acquireUninterruptibly();
+                    try {
+                        return read.apply(file);
+                    } finally {
+                        PLACES.release();
+                    }
+                });
     }
 }

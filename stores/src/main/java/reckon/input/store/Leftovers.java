@@ -91,15 +91,15 @@ final class Leftovers {
             noticeHidden(path);
         }
         String whole = root + path;
-if (whole.contains("base_") || whole.contains("delta_")) {
-Matcher transaction = TRANSACTION.matcher(whole);
-if (transaction.find()) {
-transactions.putIfAbsent(whole.substring(0, transaction.start(1)), transaction.group(1));
-}
-}
-}
+        if (whole.contains("base_") || whole.contains("delta_")) {
+            Matcher transaction = TRANSACTION.matcher(whole);
+            if (transaction.find()) {
+                transactions.putIfAbsent(whole.substring(0, transaction.start(1)), transaction.group(1));
+            }
+        }
+    }
 
-private void noticeHidden(String path) {
+    private void noticeHidden(String path) {
         Matcher temporary = TEMPORARY.matcher(path);
         if (temporary.find()) {
             begun.add(path.substring(0, temporary.start()));
@@ -135,7 +135,9 @@ private void noticeHidden(String path) {
 
     void refuseAmong(Collection<String> files) {
         for (String file : files) {
-            for (String folder = transactions.isEmpty() ? "" : folderOf(root + file); !folder.isEmpty(); folder = folderOf(folder)) {
+            for (String folder = transactions.isEmpty() ? "" : folderOf(root + file);
+                    !folder.isEmpty();
+                    folder = folderOf(folder)) {
                 if (transactions.containsKey(folder)) {
                     throw ofTable(file, "a transactional table of Hive, as " + transactions.get(folder) + " shows");
                 }
