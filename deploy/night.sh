@@ -22,6 +22,7 @@ Steps:
   bare-reads [DEPOTS]   times ranged reads of so many depots' files (4) with curl, to compare the scan with
   sample                records what this host is doing, for bench/timeline/table.py; after each start
   prepare [OPTION...]   prepares the files that are in the store (on one coordinator's host)
+  forget-work AT        deletes the stored work that is newer than that Unix time, so that a close can be timed again (on one host)
   bare-uploads AT [N]   at that Unix time, uploads as many bytes as a worker's lines with curl, in N files (2)
   drop-caches           empties the page cache; needs root
   run KEY [OPTION...]   settles the night, replacing the last run, and prints its figures (on one coordinator's host)
@@ -270,6 +271,22 @@ bare_reads() {
     '{ printf "%.0f MB in %.2f s: %.0f MB/s\n", $1 / 1e6, ended - began, $1 / 1e6 / (ended - began) }' "$dir/bare-bytes"
 }
 
+# A close stores the rows of its late files, and its checkpoints, from which the next would gain.
+forget_work() {
+  local since prefix=${warehouse#s3://"$bucket"/}.work after='' key made count=0
+  since=$(date -u -d "@${1:?name a Unix time}" +%FT%T)
+  while s3 -f --max-time 120 "${gateways[0]}/$bucket?list-type=2&prefix=$prefix%2F&start-after=${after//\//%2F}" >"$dir/work" ||
+    fail "the store did not list $prefix"; grep -q '<Key>' "$dir/work"; do
+    while read -r key made; do
+      after=$key
+      [[ $made > $since ]] || continue
+      s3 -f -X DELETE "${gateways[0]}/$bucket/$key"
+      count=$((count + 1))
+    done < <(grep -oE '<(Key|LastModified)>[^<]*' "$dir/work" | sed 's|.*>||' | paste - -)
+  done
+  echo "Deleted $count objects."
+}
+
 # An event leaves about 0.4 bytes of output. The time counts from the common start, so the slowest host's is the store's.
 bare_uploads() {
   local at=${1:?name a Unix time, the same on every host} files=${2:-2} file
@@ -361,6 +378,7 @@ case $step in
   generate | bare-reads | bare-uploads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
   upload) if is store; then upload "$@"; fi ;;
   start | stop | ready | sample | prepare | run | report) "$step" "$@" ;;
+  forget-work) forget_work "$@" ;;
   init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
   drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;
   reckon) exec "$reckon" "$@" ;;
