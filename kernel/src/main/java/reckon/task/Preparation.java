@@ -71,6 +71,7 @@ public final class Preparation {
     private final StableScan stable;
     private final Databases.Settings settings;
     private final BooleanSupplier cancelled;
+    private final long partBytes;
     private final RowKeeper keeper;
     private final Deque<Split> left = new ArrayDeque<>();
     private final Map<Integer, Outcome> outcomes = new LinkedHashMap<>();
@@ -89,8 +90,10 @@ public final class Preparation {
                 shelf.scope().timeZone(),
                 Scanner.readableFolders(root),
                 Slot.DISABLED_OPTIMIZERS);
-        keeper = new RowKeeper(
-                shelf, root, source, scratch, Mark.NONE, new RowKeeper.Limits(LEAST_SAVING, memoryBytes), this::note);
+        RowKeeper.Limits limits = new RowKeeper.Limits(LEAST_SAVING, memoryBytes, stable.late());
+        // All rows of such a part may have to be held.
+        partBytes = stable.late() == null || stable.dropsRows() ? PART_BYTES : Math.min(PART_BYTES, limits.mostBytes());
+        keeper = new RowKeeper(shelf, root, source, scratch, Mark.NONE, limits, this::note);
     }
 
     /**
@@ -133,7 +136,7 @@ public final class Preparation {
 
     private List<Split> partsOf(int number) {
         Source.PinnedFile file = source.files().get(number);
-        long parts = Math.clamp(Math.ceilDiv(file.bytes(), PART_BYTES), 1, Math.max(1, file.pieces()));
+        long parts = Math.clamp(Math.ceilDiv(file.bytes(), partBytes), 1, Math.max(1, file.pieces()));
         List<Split> splits = new ArrayList<>();
         for (long part = 0; part < parts; part++) {
             splits.add(new Split(

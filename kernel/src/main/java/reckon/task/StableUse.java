@@ -2,7 +2,6 @@ package reckon.task;
 
 import java.util.List;
 import java.util.Optional;
-import reckon.columns.Batches;
 import reckon.columns.RowFilter;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -51,9 +50,5 @@ record StableUse(List<Column> columns, List<RowFilter> further, boolean isWorthS
         return stable.dropsRows()
                 ? Filters.of(Expr.and(stable.termsOver(columns))).compiled()
                 : List.of();
-    }
-
-    int[] positionsOf(List<Column> wanted) {
-        return Batches.positions(wanted, columns);
     }
 }

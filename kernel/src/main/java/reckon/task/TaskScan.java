@@ -66,8 +66,13 @@ final class TaskScan implements BatchStream {
         List<Column> tested = Layouts.union(layout, Filters.reads(use.further()));
         boolean stores = use.isWorthStoring() && hashesAll();
         Mark mark = stores ? new Mark(attempt.run().runId().hashCode(), splits.hashCode()) : Mark.NONE;
-        StoredScan found =
-                new StoredScan(shelf, attempt.rootOf(scan.source()), source, splits, use.positionsOf(tested), mark);
+        StoredScan found = new StoredScan(
+                shelf,
+                attempt.rootOf(scan.source()),
+                source,
+                splits,
+                new StoredScan.Reader(use.columns(), tested, use.further()),
+                mark);
         stored = found;
         Supplier<BatchStream> rest =
                 () -> stores ? storing(shelf, use, found.rest(), mark) : open(found.rest(), layout, filters);
@@ -91,7 +96,7 @@ final class TaskScan implements BatchStream {
                 source,
                 task.sharedScratch(),
                 mark,
-                new RowKeeper.Limits(LEAST_SAVING, task.budget().limitBytes() / 2),
+                new RowKeeper.Limits(LEAST_SAVING, task.budget().limitBytes() / 2, null),
                 this::judge);
         keeper = own;
         Scanner all = open(splits, use.columns(), filters);

@@ -15,7 +15,7 @@ public record Entry(Name name, String bundle, long offset, int bytes, int checks
     public static final Comparator<Entry> BY_PLACE =
             Comparator.comparing(Entry::bundle).thenComparingLong(Entry::offset);
 
-    static int checksumOf(Name name, byte[] bytes) {
+    public static int checksumOf(Name name, byte[] bytes) {
         CRC32C crc = new CRC32C();
         crc.update(name.sha256().getBytes(StandardCharsets.US_ASCII));
         crc.update(bytes);

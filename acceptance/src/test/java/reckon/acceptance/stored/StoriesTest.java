@@ -52,6 +52,7 @@ class StoriesTest {
 
     /** These keep apart what would give the same rows, or differ only together with another part in these stories. */
     private static final List<String> NOT_SHOWN = List.of(
+            "StableScan.late",
             "Scope.project",
             "Scope.build",
             "Rows.place",

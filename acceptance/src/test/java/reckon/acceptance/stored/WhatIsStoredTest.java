@@ -18,6 +18,7 @@ import reckon.input.stored.StoredFiles;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.planner.PlanOptions;
 import reckon.planner.driver.Planner;
@@ -117,6 +118,51 @@ class WhatIsStoredTest {
 
         prepare(sql);
         assertThatThrownBy(() -> run(sql)).hasMessageContaining(refusal);
+    }
+
+    /** The filter may not pass the dedup. Only the first legs have passing rows, until a late file has one more. */
+    @Test
+    void aSieveFetchesOnlyThePilesOfItsValuesAndTheirRowsStillDisplaceOthers() {
+        String events = """
+                SELECT i AS id, (hash(i) %% 6000)::INT AS parcel, (hash(-i) %% 20)::INT AS leg, (hash(3 * i) %% 4)::INT AS revision,
+                       CASE WHEN leg %s AND hash(5 * i + 1) %% 2 = 0 THEN 'billed' ELSE 'seen' END AS kind, md5(i::VARCHAR) AS note
+                FROM range(%s) t(i)""";
+        String sql = """
+                CREATE TABLE result AS SELECT * FROM (
+                    SELECT * FROM 'scans/*/*.parquet' QUALIFY row_number() OVER (PARTITION BY parcel, leg ORDER BY revision DESC, id) = 1)
+                WHERE kind = 'billed';
+                """;
+        engine.write("scans/early", 4, events.formatted("< 2", "400000"));
+        prepare(sql);
+        long shelved = store.objects().values().stream()
+                .mapToLong(bytes -> bytes.length)
+                .sum();
+        engine.write("scans/late", 1, events.formatted("= 17", "400000, 402000"));
+        InProcess.Run plain = engine.check(sql, OPTIONS);
+
+        InProcess.Run close = run(sql);
+        engine.assertSameRows(plain, close);
+        assertThat(close.uses(Rel.Sieve.class)).isTrue();
+        assertThat(fetchedBy(close)).isLessThan(shelved / 3);
+
+        // The pile that is most wanted ends where its entry begins.
+        StoredFiles.Part first = StoredFiles.find(
+                        shelf,
+                        engine.input().toString(),
+                        close.planned().plan().sources().getFirst())
+                .partsOf(0)
+                .getFirst();
+        store.objects().values().iterator().next()[(int) first.offset() - 1] ^= 1;
+        InProcess.Run damaged = run(sql);
+        engine.assertSameRows(plain, damaged);
+        assertThat(fetchedBy(damaged)).isGreaterThan(fetchedBy(close));
+    }
+
+    private static long fetchedBy(InProcess.Run run) {
+        return run.tasks().stream()
+                .flatMap(task -> task.report().scans().stream())
+                .mapToLong(Scanned::fetchedBytes)
+                .sum();
     }
 
     private void prepare(String sql) {

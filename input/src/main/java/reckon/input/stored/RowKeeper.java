@@ -12,10 +12,12 @@ import reckon.input.scan.Scanner;
 import reckon.input.store.ReadHash;
 import reckon.input.store.Stamps;
 import reckon.plan.FileRead;
+import reckon.plan.LateFilter;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.work.Bundle;
 import reckon.work.Mark;
+import reckon.work.Name;
 import reckon.work.Shelf;
 
 /** Puts the rows of each split that a scan finishes into a bundle. The scan must be exactly the source's stable one. */
@@ -36,8 +38,15 @@ public final class RowKeeper implements Scanner.Listener {
     /**
      * @param leastSaving how many times smaller than what was read the rows must be
      * @param memoryBytes for one split's rows, which it holds twice for a moment
+     * @param late by which rows may be put into {@link Piles}. Those need only be no larger than what was read.
      */
-    public record Limits(int leastSaving, long memoryBytes) {}
+    public record Limits(
+            int leastSaving, long memoryBytes, @Nullable LateFilter late) {
+        /** Of one split's rows. */
+        public long mostBytes() {
+            return Math.min(memoryBytes / 2, StoredSplit.MOST_BYTES - SLACK_BYTES);
+        }
+    }
 
     /** @param bytes on the shelf */
     public record Kept(Split split, Verdict verdict, long rows, long bytes, long fetchedBytes) {}
@@ -45,11 +54,11 @@ public final class RowKeeper implements Scanner.Listener {
     private final Source source;
     private final RowNames names;
     private final Bundle bundle;
-    private final int leastSaving;
-    private final long mostBytes;
+    private final Limits limits;
     private final Consumer<Kept> onSplit;
     private final Instant start = Instant.now();
     private List<byte[]> pages = new ArrayList<>();
+    private @Nullable Piling piling;
     private long rows;
     private long bytes;
     private @Nullable Verdict refusal;
@@ -59,8 +68,7 @@ public final class RowKeeper implements Scanner.Listener {
     public RowKeeper(
             Shelf shelf, String root, Source source, Path scratch, Mark mark, Limits limits, Consumer<Kept> onSplit) {
         this.source = source;
-        leastSaving = limits.leastSaving();
-        mostBytes = Math.min(limits.memoryBytes() / 2, StoredSplit.MOST_BYTES - SLACK_BYTES);
+        this.limits = limits;
         this.onSplit = onSplit;
         names = new RowNames(shelf, root, source);
         bundle = shelf.create(names.group(), scratch, mark);
@@ -76,14 +84,29 @@ public final class RowKeeper implements Scanner.Listener {
         if (refusal != null || hasStopped) {
             return;
         }
-        pages.add(Pages.encode(batch));
+        LateFilter late = limits.late();
+        if (rows == 0 && late != null) {
+            piling = Piling.of(late, batch).orElse(null);
+        }
+        Batch first = piling == null ? batch : piling.passing(batch);
+        if (first.rows() > 0) {
+            pages.add(Pages.encode(first));
+            bytes += pages.getLast().length;
+        }
         rows += batch.rows();
-        bytes += pages.getLast().length;
         Source.PinnedFile file = source.files().get(split.file());
         double inputBytes = (double) file.bytes() * inputRows / Math.max(1, file.rows());
-        if (bytes > mostBytes || bytes > inputBytes / leastSaving + SLACK_BYTES) {
+        if (bytes + piledBytes() > limits.mostBytes() || savesTooLittle(inputBytes, SLACK_BYTES)) {
             refuse(Verdict.TOO_LARGE);
         }
+    }
+
+    private long piledBytes() {
+        return piling == null ? 0 : piling.bytes();
+    }
+
+    private boolean savesTooLittle(double inputBytes, int slack) {
+        return bytes > inputBytes / limits.leastSaving() + slack || bytes + piledBytes() > inputBytes + slack;
     }
 
     /** It keeps no further split. */
@@ -93,6 +116,7 @@ public final class RowKeeper implements Scanner.Listener {
 
     private void refuse(Verdict why) {
         refusal = why;
+        piling = null;
         pages = new ArrayList<>();
     }
 
@@ -100,22 +124,33 @@ public final class RowKeeper implements Scanner.Listener {
     public void finished(Split split, FileRead read, long inputRows, boolean hasDoubts) {
         long readBytes = ReadHash.bytesOf(read);
         Verdict verdict = hasDoubts ? Verdict.UNFIT : judge(split, read, readBytes);
-        byte[] entry = verdict == Verdict.STORED ? new StoredSplit(inputRows, read, pages).encode() : new byte[0];
+        long before = bundle.bytes();
         if (verdict == Verdict.STORED) {
-            bundle.add(
-                    names.of(split.file(), read.stamp(), split.firstPiece()),
-                    entry,
-                    StoredSplit.countOf(rows, split.endPiece()));
+            store(split, read, inputRows);
         }
-        onSplit.accept(new Kept(split, verdict, rows, entry.length, readBytes));
+        onSplit.accept(new Kept(split, verdict, rows, bundle.bytes() - before, readBytes));
         forget();
+    }
+
+    private void store(Split split, FileRead read, long inputRows) {
+        Name name = names.of(split.file(), read.stamp(), split.firstPiece());
+        Piles piles = null;
+        if (piling != null) {
+            Piling.Done done = piling.finish(name);
+            bundle.add(names.pilesOf(name), done.bytes());
+            piles = done.piles();
+        }
+        bundle.add(
+                name,
+                new StoredSplit(new StoredSplit.Head(inputRows, read, piles), pages).encode(),
+                StoredSplit.countOf(rows, split.endPiece()));
     }
 
     private Verdict judge(Split split, FileRead read, long readBytes) {
         if (hasStopped || !names.suits(split.file()) || split.endPiece() <= split.firstPiece()) {
             return Verdict.UNFIT;
         }
-        if (refusal != null || bytes > readBytes / leastSaving) {
+        if (refusal != null || savesTooLittle((double) readBytes, 0)) {
             return Verdict.TOO_LARGE;
         }
         return Stamps.vouchesFrom(start, names.placeOf(split.file()), read.stamp())
@@ -126,6 +161,7 @@ public final class RowKeeper implements Scanner.Listener {
     /** Drops the rows of a split that has not been finished. */
     public void forget() {
         pages = new ArrayList<>();
+        piling = null;
         rows = 0;
         bytes = 0;
         refusal = null;

@@ -22,6 +22,9 @@ final class RowNames {
     /** An entry has the pieces of one version of a file from the first on, as far as its writer's split went. */
     record RowsOfFile(String place, Pin pin, String stamp, int firstPiece) {}
 
+    /** No scan looks it up: an entry says where its piles lie, and has their checksums. */
+    record PilesOf(Name entry) {}
+
     private final Shelf shelf;
     private final Source source;
     private final Mounts mounts;
@@ -39,7 +42,7 @@ final class RowNames {
         store = Store.at(root, false);
         pins = new Pins(source);
         group = shelf.name(new Rows(
-                Objects.requireNonNull(source.stable()),
+                Objects.requireNonNull(source.stable()).withLate(null),
                 mounts.placeOf(source.spec().globs().getFirst())));
     }
 
@@ -62,6 +65,10 @@ final class RowNames {
         } catch (UncheckedIOException scanWillTell) {
             return Optional.empty();
         }
+    }
+
+    Name pilesOf(Name entry) {
+        return shelf.name(new PilesOf(entry));
     }
 
     String placeOf(int file) {

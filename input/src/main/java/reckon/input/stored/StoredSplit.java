@@ -1,21 +1,25 @@
 package reckon.input.stored;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.FileRead;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.work.Entry;
 
 /**
- * What a scan of one split has given. As an entry it is the input's rows, and then the read and each page after its length.
+ * What a scan of one split has given. As an entry it is the {@link Parts} of its head and its pages.
  *
- * @param inputRows before the filter
- * @param read goes into the record of every run that uses the rows
  * @param pages of the stable scan's columns
  */
-record StoredSplit(long inputRows, FileRead read, List<byte[]> pages) {
+record StoredSplit(Head head, List<byte[]> pages) {
+    /**
+     * @param inputRows before the filter
+     * @param read goes into the record of every run that uses the rows
+     * @param piles the rows that the pages lack, if any
+     */
+    record Head(long inputRows, FileRead read, @Nullable Piles piles) {}
+
     /** A task holds all of one in memory, since it gives no row before the checksum has passed. */
     static final long MOST_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
@@ -35,28 +39,11 @@ record StoredSplit(long inputRows, FileRead read, List<byte[]> pages) {
     }
 
     byte[] encode() {
-        List<byte[]> parts = Lists.join(List.of(Json.BINARY.writeValueAsBytes(read)), pages);
-        ByteBuffer out = ByteBuffer.allocate(Long.BYTES
-                + parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
-        out.putLong(inputRows);
-        parts.forEach(part -> out.putInt(part.length).put(part));
-        return out.array();
+        return Parts.join(Lists.join(List.of(Json.BINARY.writeValueAsBytes(head)), pages));
     }
 
     static StoredSplit decode(byte[] bytes) {
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        long inputRows = in.getLong();
-        FileRead read = Json.BINARY.readValue(next(in), FileRead.class);
-        List<byte[]> pages = new ArrayList<>();
-        while (in.hasRemaining()) {
-            pages.add(next(in));
-        }
-        return new StoredSplit(inputRows, read, pages);
-    }
-
-    private static byte[] next(ByteBuffer in) {
-        byte[] part = new byte[in.getInt()];
-        in.get(part);
-        return part;
+        List<byte[]> parts = Parts.of(bytes);
+        return new StoredSplit(Json.BINARY.readValue(parts.getFirst(), Head.class), parts.subList(1, parts.size()));
     }
 }

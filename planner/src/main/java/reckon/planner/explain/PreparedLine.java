@@ -1,6 +1,7 @@
 package reckon.planner.explain;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Lists;
@@ -13,12 +14,14 @@ import reckon.planner.ExprText;
  * What {@code prepare} stores of one source.
  *
  * @param filter which rows, if not all
+ * @param first the filter by which they are sorted, if one has to wait for a dedup or a window
  * @param whyNot null if it stores any
  */
 public record PreparedLine(
         String source,
         List<String> columns,
         @Nullable String filter,
+        @Nullable String first,
         @Nullable String whyNot) {
     /** @param source with its stable scan, if it can have one */
     public static PreparedLine of(Source source) {
@@ -33,6 +36,10 @@ public record PreparedLine(
                 },
                 stable == null ? List.of() : Lists.map(stable.columns(), Column::name),
                 stable == null || !stable.dropsRows() ? null : ExprText.of(stable.filter()),
+                Optional.ofNullable(stable)
+                        .map(StableScan::late)
+                        .map(late -> ExprText.of(late.filter()))
+                        .orElse(null),
                 whyNot(source));
     }
 
@@ -53,7 +60,9 @@ public record PreparedLine(
         if (stable.columns().isEmpty()) {
             return "no result depends on it";
         }
-        return stable.dropsRows() || !source.spec().format().isColumnar()
+        return stable.dropsRows()
+                        || stable.late() != null
+                        || !source.spec().format().isColumnar()
                 ? null
                 : "no filter can drop a row without seeing other files, so a copy would be no quicker to read";
     }
@@ -61,7 +70,10 @@ public record PreparedLine(
     String text() {
         return whyNot != null
                 ? "no: " + whyNot
-                : "%s of %s"
-                        .formatted(String.join(", ", columns), filter == null ? "all rows" : "rows where " + filter);
+                : "%s of %s%s"
+                        .formatted(
+                                String.join(", ", columns),
+                                filter == null ? "all rows" : "rows where " + filter,
+                                first == null ? "" : ", sorted for the later filter " + first);
     }
 }

@@ -70,7 +70,7 @@ public final class PlanChecker {
                     first.equals(above.subList(0, Math.min(first.size(), above.size()))),
                     "does not test its source's stable filter first");
             require(
-                    stable.equals(StableScan.of(Lists.join(stable.columns(), rel.columns()), stable.filter())),
+                    stable.equals(stable.withColumns(rel.columns())),
                     "scans a column that its source's stable scan lacks");
         }
         List<Expr> own = rel instanceof Rel.Filter filter ? filter.predicate().conjuncts() : List.of();

@@ -66,9 +66,7 @@ public final class ReduceByKey {
 
     private static Rel reduce(Rel.Filter filter, Sieves sieves) {
         Rel grouping = filter.input();
-        List<Column> keys = grouping instanceof Rel.Dedup dedup
-                ? dedup.keys()
-                : grouping instanceof Rel.Window window ? window.keys() : List.of();
+        List<Column> keys = keysOfGroups(grouping);
         if (keys.isEmpty()) {
             return filter;
         }
@@ -79,6 +77,13 @@ public final class ReduceByKey {
         }
         Rel reduced = new ReduceByKey(sieves, input, keys, test).cheapest(grouping);
         return new Rel.Filter(grouping.mapInputs(_ -> reduced), filter.predicate());
+    }
+
+    /** None unless it is a dedup or a window. */
+    static List<Column> keysOfGroups(Rel rel) {
+        return rel instanceof Rel.Dedup dedup
+                ? dedup.keys()
+                : rel instanceof Rel.Window window ? window.keys() : List.of();
     }
 
     private Rel cheapest(Rel grouping) {

@@ -2,10 +2,12 @@ package reckon.planner.rewrite.filter;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.LateFilter;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Raising;
@@ -51,7 +53,27 @@ public final class StableFilters {
                         && (Growth.weight(term) <= MAX_WEIGHT
                                 || filters.stream()
                                         .allMatch(own -> own.conjuncts().contains(term))));
-        return StableScan.of(columns, Expr.and(terms));
+        LateFilter late = moved.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .flatMap(rel -> rel instanceof Rel.Filter filter ? lateOf(filter, source).stream() : Stream.empty())
+                .findFirst()
+                .orElse(null);
+        return StableScan.of(columns, Expr.and(terms)).withLate(late);
+    }
+
+    /** What {@link ReduceByKey} would make a sieve of. */
+    private static Optional<LateFilter> lateOf(Rel.Filter filter, int source) {
+        List<Column> keys = ReduceByKey.keysOfGroups(filter.input());
+        if (keys.isEmpty() || !Sieves.isRescannable(filter.input().inputs().getFirst())) {
+            return Optional.empty();
+        }
+        return filter.operators()
+                .filter(rel -> rel instanceof Rel.Scan scan && scan.source() == source)
+                .map(scan -> new LateFilter(
+                        MovingFilter.weakened(filter.predicate(), part -> Rels.covers(scan, part)),
+                        Lists.filter(keys, scan.columns()::contains)))
+                .filter(late -> !late.filter().reads().isEmpty())
+                .findFirst();
     }
 
     private static void collect(Rel rel, int source, List<Column> columns, List<Expr> filters) {
@@ -105,8 +127,7 @@ public final class StableFilters {
                         return source;
                     }
                     Stream<Column> read = scansOf(filtered, index).flatMap(scan -> scan.columns().stream());
-                    return source.withStable(
-                            StableScan.of(Lists.join(stable.columns(), read.toList()), stable.filter()));
+                    return source.withStable(stable.withColumns(read.toList()));
                 })
                 .toList());
     }
