@@ -1,0 +1,1 @@
+"""Many tenants on one cluster, alone and beside a night of long tasks."""
