@@ -91,11 +91,11 @@ class Cluster:
         finally:
             link.close()
 
-    def post(self, path: str, body: object) -> Any:
+    def post(self, path: str, body: object) -> dict[str, Any]:
         status, answer = self.ask(path, body)
         if status != 200:
             raise SystemExit(f"{path}: {status} {answer}")
-        return answer
+        return dict(answer)
 
     def cpu(self) -> dict[str, float]:
         """The leader's includes that of its binders."""

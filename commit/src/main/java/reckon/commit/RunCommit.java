@@ -9,10 +9,10 @@ import reckon.commit.Later.Done;
 import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
-import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.SeriesTally;
 import reckon.plan.NewSeries;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport.OutputFile;
@@ -60,9 +60,13 @@ final class RunCommit {
 
     private Later<Done> check(List<OutputFile> files) {
         long startMillis = term.now.millis();
-        new NewSeries(term.read(LedgerView::committedSeries).keySet())
-                .addAll(finished.drawn())
-                .requireRoom();
+        String project = finished.run().profile().project();
+        var room = new NewSeries(
+                project,
+                Project.byShortName(project, term.read(view -> view.committedSeriesIn(project)))
+                        .keySet());
+        finished.drawn().forEach(part -> room.add(Project.shortName(project, part.series())));
+        room.requireRoom();
         SortedMap<String, Long> drawn = SeriesTally.count(finished.drawn());
         Later<List<OutputFile>> looking = confirm(files);
         // The record of the input may have taken long, and then the files are looked for again.

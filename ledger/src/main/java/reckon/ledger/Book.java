@@ -3,25 +3,24 @@ package reckon.ledger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.Retention;
@@ -81,20 +80,22 @@ final class Book implements LedgerView {
     private static final int TICKETS_KEPT = 1024;
 
     private final List<String> ledgerIds = new ArrayList<>();
-    private final SortedMap<String, Long> series = new TreeMap<>();
+    private PSortedMap<String, Long> series = TreePMap.empty();
     private RunTable runs = RunTable.EMPTY;
     private PMap<String, Long> placesById = HashTreePMap.empty();
     private long nextPlace;
     private final Map<String, Execution> executions = new LinkedHashMap<>();
     private final Map<String, Publication> unpublished = new LinkedHashMap<>();
     private final Map<String, Run> trials = new LinkedHashMap<>();
-    private final List<Refusal> refusals = new ArrayList<>();
+    private Latest<Refusal> refusals = new Latest<>(REFUSALS_KEPT);
     private final SortedMap<String, Remake> remakes = new TreeMap<>();
     /** The latest failed runs whose keys have run again, by id. */
-    private final SequencedMap<String, Run> superseded = new LinkedHashMap<>();
+    private Latest<Run> superseded = new Latest<>(SUPERSEDED_KEPT);
 
-    private final SequencedMap<String, TicketRecord> tickets = new LinkedHashMap<>();
-    private final SequencedMap<String, Change.Remembered> remembered = new LinkedHashMap<>();
+    /** Those of a project's tokens begin with its prefix. */
+    private Latest<TicketRecord> tickets = new Latest<>(TICKETS_KEPT);
+
+    private Latest<Change.Remembered> remembered = new Latest<>(TICKETS_KEPT);
     private final Set<String> unconfirmedFailures = new LinkedHashSet<>();
     /** Oldest first. */
     private List<Amendment.Batch> amendments = List.of();
@@ -102,8 +103,8 @@ final class Book implements LedgerView {
     /** By the run's id. No rule reads them, so a copy has none. */
     private final SortedMap<String, RunCheck> checks = new TreeMap<>();
 
-    private final SortedMap<String, Token> tokens = new TreeMap<>();
-    private final SortedMap<String, Project> projects = new TreeMap<>();
+    private PSortedMap<String, Token> tokens = TreePMap.empty();
+    private PSortedMap<String, Project> projects = TreePMap.empty();
 
     private Measurements measurements = Measurements.NONE;
     private SortedMap<String, Long> machines = Collections.emptySortedMap();
@@ -132,16 +133,32 @@ final class Book implements LedgerView {
         load(older, stored);
     }
 
-    /** The records of ended runs are many, so it shares them. */
+    /** It shares all that grows with the history or with the projects. */
     Book copy() {
-        Book copy = new Book(stored(List.of(), List.of()));
+        Book copy = new Book();
+        copy.ledgerIds.addAll(ledgerIds);
+        copy.appliedIndex = appliedIndex;
+        copy.era = era;
+        copy.series = series;
+        copy.projects = projects;
+        copy.tokens = tokens;
+        copy.refusals = refusals;
+        copy.superseded = superseded;
+        copy.tickets = tickets;
+        copy.remembered = remembered;
+        copy.unpublished.putAll(unpublished);
+        copy.remakes.putAll(remakes);
+        copy.unconfirmedFailures.addAll(unconfirmedFailures);
+        copy.warehouse = warehouse;
+        copy.measurements = measurements;
+        copy.machines = machines;
+        copy.amendments = amendments;
         copy.runs = runs;
         copy.placesById = placesById;
         copy.nextPlace = nextPlace;
         copy.executions.putAll(executions);
         copy.trials.putAll(trials);
         copy.published.putAll(published);
-
         return copy;
     }
 
@@ -152,7 +169,7 @@ final class Book implements LedgerView {
         ledgerIds.addAll(stored.ledgerIds());
         appliedIndex = stored.appliedIndex();
         era = stored.era();
-        series.putAll(stored.series());
+        series = series.plusAll(stored.series());
         stored.projects().forEach(this::store);
         for (Run run : Lists.join(older, stored.runs())) {
             store(run);
@@ -162,16 +179,16 @@ final class Book implements LedgerView {
             }
         }
         stored.unpublished().forEach(publication -> store(new Change.Awaited(publication)));
-        refusals.addAll(stored.refusals());
+        stored.refusals().forEach(refusal -> store(new Change.TurnedAway(refusal)));
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
         measurements = stored.measurements();
         machines = stored.machines();
-        stored.tokens().forEach(token -> tokens.put(token.name(), token));
+        stored.tokens().forEach(token -> store(new Change.TokenChanged(token)));
         amendments = List.copyOf(stored.amendments());
         stored.checks().forEach(check -> checks.put(check.runId(), check));
-        stored.superseded().forEach(run -> superseded.put(run.id(), run));
-        stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
+        stored.superseded().forEach(this::supersede);
+        stored.tickets().forEach(ticket -> store(new Change.Ticketed(ticket)));
         stored.remembered().forEach(this::store);
         unconfirmedFailures.addAll(stored.unconfirmedFailures());
     }
@@ -183,27 +200,23 @@ final class Book implements LedgerView {
     /** Without so many of the oldest runs. */
     Stored storedFrom(int firstRun) {
         List<Run> runs = runs();
-        return stored(runs.subList(firstRun, runs.size()), List.copyOf(checks.values()));
-    }
-
-    private Stored stored(List<Run> runs, List<RunCheck> allChecks) {
         return new Stored(
                 List.copyOf(ledgerIds),
                 appliedIndex,
                 series(),
-                runs,
+                runs.subList(firstRun, runs.size()),
                 new TreeMap<>(executions),
                 unpublished(),
                 refusals(),
                 new TreeMap<>(remakes),
                 warehouse,
-                List.copyOf(superseded.values()),
-                List.copyOf(tickets.values()),
+                superseded.all(),
+                tickets.all(),
                 amendments,
-                allChecks,
+                List.copyOf(checks.values()),
                 measurements,
                 tokens(),
-                List.copyOf(remembered.values()),
+                remembered.all(),
                 unconfirmedFailures(),
                 machines,
                 projects(),
@@ -381,28 +394,32 @@ final class Book implements LedgerView {
             case Change.MachinesNoted noted -> machines = noted.machines();
             case Change.Measured measured -> measurements = measured.measurements();
             case Change.Checked(RunCheck check) -> checks.put(check.runId(), check);
-            case Change.TokenChanged(Token token) -> tokens.put(token.name(), token);
+            case Change.TokenChanged(Token token) -> tokens = tokens.plus(token.name(), token);
             case Change.ProjectChanged(Project project) -> store(project);
             case Change.Bound bound -> warehouse = bound.mark();
-            case Change.TurnedAway(Refusal refusal) -> {
-                refusals.add(refusal);
-                if (refusals.size() > REFUSALS_KEPT) {
-                    refusals.removeFirst();
-                }
-            }
-            case Change.Ticketed(TicketRecord ticket) -> keepLatest(tickets, ticket.ticket(), ticket, TICKETS_KEPT);
-            case Change.Remembered text -> keepLatest(remembered, text.ticket(), text, TICKETS_KEPT);
+            case Change.TurnedAway(Refusal refusal) -> refusals = refusals.with(ownerOf(refusal.key()), refusal);
+            case Change.Ticketed(TicketRecord ticket) -> tickets = tickets.with(ownerOf(ticket.ticket()), ticket.ticket(), ticket);
+            case Change.Remembered text -> remembered = remembered.with(ownerOf(text.ticket()), text.ticket(), text);
             case Change.Doubted doubted when doubted.inDoubt() -> unconfirmedFailures.add(doubted.runId());
             case Change.Doubted doubted -> unconfirmedFailures.remove(doubted.runId());
-            case Change.Advanced advanced -> series.merge(advanced.series(), advanced.last(), Math::max);
+            case Change.Advanced(String name, long last) -> series = series.plus(name, Math.max(last, series.getOrDefault(name, last)));
         }
     }
 
     private void store(Project project) {
-        if (!projects.containsKey(project.name())) {
-            forgetPublished();
+        Project known = projects.get(project.name());
+        if (known == null || project.revision() > known.revision()) {
+            projects = projects.plus(project.name(), project);
         }
-        projects.merge(project.name(), project, BinaryOperator.maxBy(Comparator.comparingLong(Project::revision)));
+        if (known == null) {
+            forgetPublished();
+            refusals = refusals.regrouped(refusal -> ownerOf(refusal.key()));
+            superseded = superseded.regrouped(run -> ownerOf(run.key()));
+        }
+    }
+
+    private void supersede(Run failed) {
+        superseded = superseded.with(ownerOf(failed.key()), failed.id(), failed);
     }
 
     /** {@link #copy} must copy whatever this derives. */
@@ -420,7 +437,7 @@ final class Book implements LedgerView {
                 forgetPublished();
             }
             if (former.state() == Run.State.FAILED) {
-                keepLatest(superseded, earlier, former, SUPERSEDED_KEPT);
+                supersede(former);
             }
             executions.remove(earlier);
             trials.remove(earlier);
@@ -481,27 +498,20 @@ final class Book implements LedgerView {
         trials.remove(runId);
     }
 
-    private static <T> void keepLatest(SequencedMap<String, T> kept, String name, T value, int most) {
-        kept.putLast(name, value);
-        if (kept.size() > most) {
-            kept.pollFirstEntry();
-        }
-    }
-
     void remember(String ticket, String text) {
-        if (!remembered.containsKey(ticket)) {
+        if (remembered.get(ticket).isEmpty()) {
             make(new Change.Remembered(ticket, text));
         }
     }
 
     @Override
     public Optional<String> remembered(String ticket) {
-        return Optional.ofNullable(remembered.get(ticket)).map(Change.Remembered::text);
+        return remembered.get(ticket).map(Change.Remembered::text);
     }
 
     @Override
     public boolean knowsSubmission(String ticket) {
-        return tickets.containsKey(ticket);
+        return tickets.get(ticket).isPresent();
     }
 
     @Override
@@ -513,14 +523,14 @@ final class Book implements LedgerView {
 
     @Override
     public List<Announcement> announced(String key) {
-        return tickets.values().stream()
+        return tickets.all().stream()
                 .flatMap(known -> Stream.ofNullable(known.announced()))
                 .filter(submission -> submission.key().equals(key))
                 .toList();
     }
 
     Optional<TicketRecord> ticket(String ticket) {
-        return Optional.ofNullable(tickets.get(ticket));
+        return tickets.get(ticket);
     }
 
     @Override
@@ -530,7 +540,7 @@ final class Book implements LedgerView {
 
     @Override
     public Optional<Run> runEver(String runId) {
-        return runById(runId).or(() -> Optional.ofNullable(superseded.get(runId)));
+        return runById(runId).or(() -> superseded.get(runId));
     }
 
     @Override
@@ -566,7 +576,7 @@ final class Book implements LedgerView {
     @Override
     public List<Run> failed() {
         if (failed == null) {
-            failed = Stream.concat(superseded.values().stream(), runs().stream())
+            failed = Stream.concat(superseded.all().stream(), runs().stream())
                     .filter(run -> run.state() == Run.State.FAILED)
                     .toList();
         }
@@ -682,7 +692,7 @@ final class Book implements LedgerView {
 
     @Override
     public List<Refusal> refusals() {
-        return List.copyOf(refusals);
+        return refusals.all();
     }
 
     @Override
@@ -697,7 +707,7 @@ final class Book implements LedgerView {
 
     @Override
     public SortedMap<String, Long> series() {
-        return Collections.unmodifiableSortedMap(new TreeMap<>(series));
+        return series;
     }
 
     /** Comparing log indexes would not do: a ledger that was rolled back soon passes the lost index again. */

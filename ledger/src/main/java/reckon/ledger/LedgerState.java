@@ -23,7 +23,7 @@ public final class LedgerState {
     /** The error of a run that a user has ended. */
     public static final String CANCELLED = "Cancelled";
 
-    /** Each holds its plan, so their number bounds the state. */
+    /** Each holds its plan, so their number in each project bounds the state. */
     static final int MAX_UNDECIDED_RUNS = 256;
 
     private final Book book;

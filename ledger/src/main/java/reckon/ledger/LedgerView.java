@@ -1,6 +1,6 @@
 package reckon.ledger;
 
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,13 +76,11 @@ public interface LedgerView {
     /** The queued and running runs, oldest first. */
     List<Run> undecided();
 
-    /** Lower runs do not count, so a queue that is full of them keeps no higher run out. Nor do others keep out a project's first. */
+    /** Each project has a queue of its own. Lower runs do not count, so one that is full of them keeps no higher run out. */
     default Optional<Reply.Refused> unlessRoomFor(Priority priority, String project) {
         List<Run> rivals =
-                Lists.filter(undecided(), run -> !priority.isAbove(run.terms().priority()));
+                Lists.filter(undecided(), run -> !priority.isAbove(run.terms().priority()) && ownerOf(run.key()).equals(project));
         return rivals.size() < LedgerState.MAX_UNDECIDED_RUNS
-                        || rivals.stream()
-                                .noneMatch(run -> run.profile().project().equals(project))
                 ? Optional.empty()
                 : Optional.of(new Reply.Refused(
                         Reply.Reason.TOO_MANY_RUNS,
@@ -156,7 +154,7 @@ public interface LedgerView {
     /** By name, with those that are revoked. */
     List<Token> tokens();
 
-    /** The latest submissions that were turned away, oldest first. */
+    /** The latest submissions of each project that were turned away, oldest first. */
     List<Refusal> refusals();
 
     /** Present while the run is queued, running or committed. */
@@ -182,15 +180,39 @@ public interface LedgerView {
         return ends;
     }
 
+    /** As {@link #committedSeries}, of one project alone. */
+    default SortedMap<String, Long> committedSeriesIn(String project) {
+        SortedMap<String, Long> ends = ownedBy(project, series());
+        unpublished()
+                .forEach(run -> ownedBy(project, run.receipt().seriesEnds())
+                        .forEach((name, end) -> ends.merge(name, end, Math::max)));
+        return ends;
+    }
+
+    /** As {@link #committedSeries}, of one series. Empty if it does not exist. */
+    default Optional<Long> committedEndOf(String name) {
+        return Stream.concat(Stream.of(series()), unpublished().stream().map(run -> run.receipt().seriesEnds()))
+                .flatMap(ends -> Stream.ofNullable(ends.get(name)))
+                .max(Comparator.naturalOrder());
+    }
+
+    /** A copy with those series that the project owns. */
+    default SortedMap<String, Long> ownedBy(String project, SortedMap<String, Long> series) {
+        // The character 0 follows the slash.
+        SortedMap<String, Long> own =
+                new TreeMap<>(project.isEmpty() ? series : series.subMap(project + "/", project + "0"));
+        own.keySet().removeIf(name -> !ownerOf(name).equals(project));
+        return own;
+    }
+
     /**
      * If ledger and warehouse have both gone back in time, only a caller still knows of the numbers that were given since.
      * It may have read them from a run that is visible and not yet called published, so committed numbers count. A void run
      * returns those, so a run is judged again at its turn and at its commit.
      */
     default Optional<Reply.Refused> unlessReached(Map<String, Long> lastSeen) {
-        SortedMap<String, Long> ends = lastSeen.isEmpty() ? Collections.emptySortedMap() : committedSeries();
         return lastSeen.entrySet().stream()
-                .filter(seen -> ends.getOrDefault(seen.getKey(), 0L) < seen.getValue())
+                .filter(seen -> committedEndOf(seen.getKey()).orElse(0L) < seen.getValue())
                 .min(Map.Entry.comparingByKey())
                 .map(seen -> new Reply.Refused(
                         Reply.Reason.SERIES_MOVED,

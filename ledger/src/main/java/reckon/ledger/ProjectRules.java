@@ -4,9 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
@@ -78,9 +76,7 @@ record ProjectRules(Book book) {
 
     /** Where the series stand that a run of the project can draw from. */
     SortedMap<String, Long> seriesIn(String project) {
-        SortedMap<String, Long> own = new TreeMap<>(book.series());
-        own.keySet().removeIf(name -> !book.ownerOf(name).equals(project));
-        return Collections.unmodifiableSortedMap(own);
+        return Collections.unmodifiableSortedMap(book.ownedBy(project, book.series()));
     }
 
     /** Those to the indexes of the project. */
@@ -115,28 +111,27 @@ record ProjectRules(Book book) {
         if (book.projects().isEmpty()) {
             return Optional.empty();
         }
-        Set<String> existing = book.committedSeries().keySet();
         String project = profile.project();
         return Stream.concat(
-                        series.stream().map(name -> objectionToSeries(project, name, existing)),
+                        series.stream().map(name -> objectionToSeries(project, name)),
                         profile.use().declared().stream().map(index -> objectionToIndex(project, index)))
                 .flatMap(Optional::stream)
                 .findFirst()
                 .map(message -> new Refused(Reason.ALREADY_BILLED, message));
     }
 
-    private Optional<String> objectionToSeries(String project, String name, Set<String> existing) {
+    private Optional<String> objectionToSeries(String project, String name) {
         if (!book.ownerOf(name).equals(project)) {
             return Optional.of(
                     "The series '%s' belongs to the project %s, and only a key that begins with %2$s/ draws from it."
                             .formatted(name, book.ownerOf(name)));
         }
-        if (existing.contains(name)) {
+        if (book.committedEndOf(name).isPresent()) {
             return Optional.empty();
         }
         String own = Project.shortName(project, name);
         return acrossTheBorderOf(project)
-                .filter(other -> existing.contains(Project.fullName(other, own))
+                .filter(other -> book.committedEndOf(Project.fullName(other, own)).isPresent()
                         && book.ownerOf(Project.fullName(other, own)).equals(other))
                 .findFirst()
                 .map(other -> objection(

@@ -143,12 +143,12 @@ final class RunSteps {
             return overtaken.get();
         }
         // Runs number side by side if their plans show that their series cannot meet. This does not rest on that.
-        SortedMap<String, Long> series = book.committedSeries();
         SortedMap<String, Receipt.Numbers> drawn = new TreeMap<>();
         for (Map.Entry<String, Long> draw : publish.drawn().entrySet()) {
             String name = draw.getKey();
             long count = draw.getValue();
-            long last = series.getOrDefault(name, 0L);
+            Optional<Long> end = book.committedEndOf(name);
+ long last = end.orElse(0L);
             long seen = publish.seriesSeen().getOrDefault(name, 0L);
             if (seen != last) {
                 return new Refused(Reason.SERIES_MOVED, "Series '%s' moved from %d to %d".formatted(name, seen, last));
@@ -158,7 +158,7 @@ final class RunSteps {
                         Reason.INVALID,
                         "Run '%s' cannot draw %d numbers of series '%s'".formatted(run.key(), count, name));
             }
-            drawn.put(name, new Receipt.Numbers(last + 1, last + count, !series.containsKey(name)));
+            drawn.put(name, new Receipt.Numbers(last + 1, last + count, end.isEmpty()));
         }
         Optional<Refused> billed = IndexRules.atCommit(
                 book, run.key(), run.profile(), drawn.keySet(), executionOf(run).seen());
@@ -226,7 +226,7 @@ final class RunSteps {
     }
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {
-        SortedMap<String, Long> ends = new TreeMap<>(book.series());
+        SortedMap<String, Long> ends = book.ownedBy(run.profile().project(), book.series());
         result.drawn().forEach((name, numbers) -> ends.put(name, numbers.last()));
         Run committed = run.in(State.COMMITTED, result);
         Receipt receipt = committed.receipt(book.ledgerId(), book.appliedIndex(), ends);

@@ -1,8 +1,10 @@
 package reckon.ledger;
 
 import java.util.Optional;
+import java.util.Set;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.NewSeries;
 
 /** The rules by which an operator sets where a series stands. */
 record SeriesMoves(Book book) {
@@ -25,6 +27,13 @@ record SeriesMoves(Book book) {
         if (standing > last) {
             return new Refused(
                     Reason.INVALID, "Series '%s' stands at %d, and never moves back".formatted(name, standing));
+        }
+        if (standing < 0) {
+            String project = book.ownerOf(name);
+            Set<String> existing = book.committedSeriesIn(project).keySet();
+            if (!existing.contains(name) && existing.size() >= NewSeries.mostIn(project)) {
+                return new Refused(Reason.INVALID, NewSeries.LIMITS + ", and there is no room for another");
+            }
         }
         Optional<Run> numbering = book.runs().stream()
                 .filter(run -> run.profile().project().equals(book.ownerOf(name)) && isNumbering(run, name))

@@ -43,7 +43,7 @@ record Tickets(Book book) {
 
     /** Without a ticket, a new submission cannot be told from the next poll of the one that was cancelled. */
     boolean meetsCancellation(String ticket, String key) {
-        return ticket.startsWith(Command.Submit.NO_TICKET)
+        return ticket.startsWith(Command.Submit.NO_TICKET, ticket.indexOf('/') + 1)
                 && book.run(key)
                         .filter(run -> run.result().error().equals(LedgerState.CANCELLED))
                         .isPresent();

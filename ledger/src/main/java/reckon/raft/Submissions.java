@@ -15,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,7 @@ final class Submissions implements AutoCloseable {
     private final Set<Pending> pending = ConcurrentHashMap.newKeySet();
     private final Queue<Pending> waiting = new ConcurrentLinkedQueue<>();
     private final Map<Long, Round> rounds = new ConcurrentHashMap<>();
+    private final Pacing pacing = new Pacing(System.nanoTime());
     private final ExecutorService judge = thread("ledger-submit");
     /** Callers' continuations run here, and never on a thread of the library. */
     private final ExecutorService replies = thread("ledger-replies");
@@ -132,6 +134,9 @@ final class Submissions implements AutoCloseable {
     }
 
     private void proposeNextRound() {
+        if (!waiting.isEmpty() && waiting.size() < MOST_IN_A_ROUND) {
+            LockSupport.parkNanos(pacing.pauseNanos(System.nanoTime()));
+        }
         List<Pending> round = new ArrayList<>();
         for (Pending next = waiting.peek();
                 next != null && round.size() < MOST_IN_A_ROUND && (round.isEmpty() || next.mayFollow(round.getFirst()));
@@ -142,6 +147,7 @@ final class Submissions implements AutoCloseable {
             }
         }
         if (!round.isEmpty()) {
+            pacing.began(round.size(), System.nanoTime());
             propose(round, System.nanoTime());
         }
     }

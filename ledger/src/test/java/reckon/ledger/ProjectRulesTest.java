@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import reckon.plan.NewSeries;
 import reckon.plan.Priority;
 import reckon.plan.Project;
 import reckon.plan.RunFate;
@@ -130,8 +131,58 @@ class ProjectRulesTest {
         }
 
         assertThat(ledger.view().unlessRoomFor(Priority.NORMAL, "a")).isPresent();
-        admit("b/1");
+        List.of("b/1", "b/2", "1", "2").forEach(this::admit);
+        assertThat(ledger.view().undecided()).hasSize(LedgerState.MAX_UNDECIDED_RUNS + 4);
         assertThat(run("b/1").state()).isEqualTo(Run.State.RUNNING);
+    }
+
+    @Test
+    void aProjectWithoutRoomForSeriesLeavesTheOthersTheirs() {
+        for (int series = 0; series < NewSeries.mostIn("a"); series++) {
+            apply(new Command.StartSeries("a/" + series, 0));
+        }
+
+        assertThat(refusalIn(apply(new Command.StartSeries("a/more", 0)))).contains("10,000 in each project");
+        assertThat(apply(new Command.AdvanceSeries("a/7", 5))).isInstanceOf(Reply.Done.class);
+        assertThat(apply(new Command.StartSeries("b/S", 0))).isInstanceOf(Reply.Done.class);
+        assertThat(ledger.view().committedSeriesIn("b")).containsOnlyKeys("b/S");
+        assertThat(ledger.view().committedSeriesIn(Project.NONE)).isEmpty();
+    }
+
+    @Test
+    void aReceiptNamesOnlyTheSeriesOfItsProject() {
+        List.of("S", "a/S", "a0", "b/S").forEach(name -> apply(new Command.StartSeries(name, 5)));
+        admit("a/1");
+        commit("a/1", "a/INV");
+
+        assertThat(ledger.view().unpublished().getFirst().receipt().seriesEnds())
+                .containsOnlyKeys("a/INV", "a/S");
+    }
+
+    @Test
+    void noProjectPushesOutAnothersRefusalsTicketsOrFailedRuns() {
+        for (String prefix : List.of("b/", "", "late/")) {
+            apply(new Command.Refuse(new Refusal(prefix + "first", 1, "no input"), prefix + "ticket", true));
+            apply(new Command.Remember(prefix + "answer", "text"));
+        }
+        String failed = run("b/first").id();
+        admit("b/first");
+        apply(new Command.Declare("late", List.of(), true));
+        for (int flood = 0; flood < 1100; flood++) {
+            apply(new Command.Refuse(new Refusal("a/flood", flood, "no input"), "a/" + flood, true));
+            apply(new Command.Remember("a/" + flood, "text"));
+        }
+
+        for (LedgerView view : List.of(ledger.view(), ledger.snapshot())) {
+            assertThat(view.refusals())
+                    .hasSize(103)
+                    .extracting(Refusal::key)
+                    .startsWith("b/first", "first", "late/first");
+            assertThat(List.of("b/ticket", "ticket", "a/76")).allMatch(view::knowsSubmission);
+            assertThat(view.knowsSubmission("a/75")).isFalse();
+            assertThat(view.remembered("b/answer")).contains("text");
+            assertThat(view.runEver(failed)).isPresent();
+        }
     }
 
     private Reply apply(Command command) {

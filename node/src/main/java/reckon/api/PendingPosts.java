@@ -97,9 +97,16 @@ final class PendingPosts {
         });
     }
 
+    /** The tokens of each project have places of their own. */
+    private long pendingBeside(Key key) {
+        return pending.keySet().stream()
+                .filter(other -> other.caller().project().equals(key.caller().project()))
+                .count();
+    }
+
     /** A place is taken until the work has ended and its answer is fetched or forgotten. */
     private @Nullable CompletableFuture<Optional<?>> start(Key key, Request request) {
-        if (pending.size() >= MOST_PENDING && !pending.containsKey(key)) {
+        if (pending.size() >= MOST_PENDING && !pending.containsKey(key) && pendingBeside(key) >= MOST_PENDING) {
             throw new NotLeaderException("more than " + MOST_PENDING + " requests are under way", null);
         }
         int share = request.isLarge() ? 1 : 0;

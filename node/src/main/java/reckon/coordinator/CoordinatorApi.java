@@ -35,6 +35,7 @@ import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
 import reckon.plan.Priority;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport;
@@ -192,9 +193,11 @@ record CoordinatorApi(
         // Tickets of earlier releases all came with the cluster's token.
         String scope =
                 request.caller().equals(Caller.CLUSTER) ? "" : request.caller().name() + "\n";
-        return ticket == null
-                ? Command.Submit.NO_TICKET + UUID.randomUUID()
-                : Sha256.of(scope + ticket + " " + request.body());
+        return Project.fullName(
+                request.caller().project(),
+                ticket == null
+                        ? Command.Submit.NO_TICKET + UUID.randomUUID()
+                        : Sha256.of(scope + ticket + " " + request.body()));
     }
 
     /** Its client is about to be told to ask again, so from now on a cancellation at any leader must end it. */

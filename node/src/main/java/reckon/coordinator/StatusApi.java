@@ -48,6 +48,8 @@ record StatusApi(
         BooleanSupplier warmingUp) {
     private static final int LISTED_RUNS = 1000;
 
+    private static final int SHOWN_REFUSALS = 100;
+
     List<Route> routes() {
         return List.of(
                 Route.get("/healthz", _ -> Optional.of(health())).openTo(null),
@@ -101,6 +103,7 @@ record StatusApi(
                         seenBy(caller, view.series())));
         RecordedNumbers recorded =
                 leader.publisher().awaitNumbers(read.runs(), read.series().keySet());
+        List<Refusal> refusals = Lists.filter(read.refusals(), refusal -> caller.sees(refusal.key()));
         return new ClusterStatus(
                 majority.ledger().members().stream()
                         .map(member -> new ClusterStatus.Coordinator(
@@ -110,8 +113,8 @@ record StatusApi(
                         .toList(),
                 workers(leader.scheduler()),
                 listed(leader, read.runs(), underWay, recorded),
-                read.refusals().stream()
-                        .filter(refusal -> caller.sees(refusal.key()))
+                refusals.stream()
+                        .skip(Math.max(0, refusals.size() - SHOWN_REFUSALS))
                         .map(refusal -> new ClusterStatus.Refusal(
                                 refusal.key(),
                                 Instant.ofEpochMilli(refusal.submittedAtMillis())

@@ -9,21 +9,40 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the series that one run would create against the ledger's limits. Every run and every entry in the warehouse carries
- * all series. One that exists can always be drawn from.
+ * Holds the series that one run would create against its project's limits. Every run carries the project's series, and every
+ * entry of the logbook all of them. One that exists can always be drawn from.
  */
 public final class NewSeries {
-    public static final int MOST_IN_A_LEDGER = 100_000;
+    private static final int MOST_OUTSIDE_PROJECTS = 100_000;
+    private static final int MOST_IN_A_PROJECT = 10_000;
+
+    public static final String LIMITS = String.format(
+            Locale.ROOT,
+            "A ledger holds at most %,d series outside projects and %,d in each project",
+            MOST_OUTSIDE_PROJECTS,
+            MOST_IN_A_PROJECT);
     public static final int MOST_NAME_BYTES = 200;
 
     private static final int SHOWN_CHARACTERS = 40;
 
+    private final int most;
     private final Set<String> existing;
     private final Set<String> created = new HashSet<>();
     private @Nullable String refusal;
 
+    /** With the highest limit, for a task, which does not know the series of the others anyway. */
     public NewSeries(Set<String> existing) {
+        this(Project.NONE, existing);
+    }
+
+    /** @param existing those of the project, by their short names */
+    public NewSeries(String project, Set<String> existing) {
         this.existing = existing;
+        this.most = mostIn(project);
+    }
+
+    public static int mostIn(String project) {
+        return project.isEmpty() ? MOST_OUTSIDE_PROJECTS : MOST_IN_A_PROJECT;
     }
 
     public NewSeries addAll(Collection<TaskReport.Drawn> drawn) {
@@ -38,11 +57,11 @@ public final class NewSeries {
         if (name.getBytes(StandardCharsets.UTF_8).length > MOST_NAME_BYTES) {
             refusal = "The name of a series may have at most %d bytes, and '%s...' has more. Build it from a short id."
                     .formatted(MOST_NAME_BYTES, name.substring(0, name.offsetByCodePoints(0, SHOWN_CHARACTERS)));
-        } else if (existing.size() + created.size() > MOST_IN_A_LEDGER) {
+        } else if (existing.size() + created.size() > most) {
             refusal = String.format(
                     Locale.ROOT,
-                    "A ledger holds at most %,d series. This one has %,d, and the run would create too many more, such as '%s'. Give next_number fewer names, such as one for each year.",
-                    MOST_IN_A_LEDGER,
+                    "%s. There are %,d here, and the run would create too many more, such as '%s'. Give next_number fewer names, such as one for each year.",
+                    LIMITS,
                     existing.size(),
                     name);
         }

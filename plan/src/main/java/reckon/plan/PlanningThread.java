@@ -13,6 +13,7 @@ public final class PlanningThread {
     private static final long STACK_BYTES = 1L << 30;
 
     private static final long WATCH_MILLIS = 50;
+    private static final long SLOWEST_WATCH_MILLIS = 500;
     private static final ScopedValue<PlanningThread> CURRENT = ScopedValue.newInstance();
 
     private volatile boolean abandoned;
@@ -36,12 +37,16 @@ public final class PlanningThread {
         CompletableFuture<T> result = CompletableFuture.supplyAsync(
                 () -> ScopedValue.where(CURRENT, thread).call(work::get), PlanningThread::start);
         try {
-            while (!result.thenApply(_ -> true)
-                    .completeOnTimeout(false, WATCH_MILLIS, TimeUnit.MILLISECONDS)
-                    .join()) {
-                watch.run();
+            // Hundreds may wait for their turns, and would take a tenth of a small leader's time at the first pace.
+            for (long waitedMillis = 0; ; watch.run()) {
+                long millis = Math.clamp(waitedMillis / 4, WATCH_MILLIS, SLOWEST_WATCH_MILLIS);
+                waitedMillis += millis;
+                if (result.thenApply(_ -> true)
+                        .completeOnTimeout(false, millis, TimeUnit.MILLISECONDS)
+                        .join()) {
+                    return result.join();
+                }
             }
-            return result.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         } finally {

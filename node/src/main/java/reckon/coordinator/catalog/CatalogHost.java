@@ -131,7 +131,7 @@ public final class CatalogHost implements Ledger {
                 served = tryToServe() ? Optional.of(keptOf(runs)) : Optional.empty();
             }
             var _ = majority.changes()
-                    .await(
+                    .awaitAtLeisure(
                             RETRY,
                             () -> publisher.isClosed()
                                     || isInStep != publisher.isInStep()

@@ -52,7 +52,7 @@ public final class Chores {
                 }
             }
             var _ = majority.changes()
-                    .await(RETRY, () -> publisher.isClosed() || !waiting().isEmpty());
+                    .awaitAtLeisure(RETRY, () -> publisher.isClosed() || !waiting().isEmpty());
         }
     }
 

@@ -2,10 +2,13 @@ package reckon.coordinator.member;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Wakes the threads that wait for a run, the ledger or the leadership to change. */
 public final class Changes {
+    private static final Duration LEISURE = Duration.ofMillis(100);
+
     private long count;
 
     public synchronized void signal() {
@@ -22,6 +25,15 @@ public final class Changes {
             }
         }
         return true;
+    }
+
+    /** For upkeep, whose condition is costly and can wait a moment. It is tested ten times a second at most. */
+    public boolean awaitAtLeisure(Duration limit, BooleanSupplier condition) {
+        return await(limit, () -> {
+            boolean holds = condition.getAsBoolean();
+            LockSupport.parkNanos(holds ? 0 : LEISURE.toNanos());
+            return holds;
+        });
     }
 
     private synchronized long count() {

@@ -10,6 +10,7 @@ import reckon.api.Request;
 import reckon.api.Route;
 import reckon.ledger.Command;
 import reckon.net.Sha256;
+import reckon.plan.Project;
 
 /** Makes a request safe to repeat with its ticket at any leader, whatever has happened since. Its methods block. */
 public record RecordedAnswers(Majority majority) {
@@ -54,6 +55,7 @@ public record RecordedAnswers(Majority majority) {
     public static Optional<String> ticketOf(String purpose, Request request) {
         return Optional.ofNullable(request.query().get("ticket"))
                 .map(ticket -> Sha256.of(ApiJson.MAPPER.writeValueAsString(
-                        List.of(purpose, request.caller().name(), ticket, request.arguments(), request.body()))));
+                        List.of(purpose, request.caller().name(), ticket, request.arguments(), request.body()))))
+                .map(digest -> Project.fullName(request.caller().project(), digest));
     }
 }

@@ -11,7 +11,7 @@ import reckon.plan.Retention;
  *
  * @param logIndex of the entry that committed the run
  * @param drawn the numbers that this run used
- * @param seriesEnds where every series stood after this run, so that removing older runs forgets none
+ * @param seriesEnds where every series of its project stood after this run, so that removing older runs forgets none
  * @param summary the run's figures, as JSON
  */
 public record Receipt(

@@ -1,5 +1,6 @@
 package reckon.sql.apart;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -31,6 +32,7 @@ final class Watchdog {
     private static final int TIMES_IN_ALL_THREADS = 8;
 
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private @Nullable Allowance allowance;
     private long binderId;
     private long jobBytes;
@@ -117,8 +119,8 @@ final class Watchdog {
         }
     }
 
-    private static Duration processorTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    private Duration processorTime() {
+        return Duration.ofNanos(Math.max(0, system.getProcessCpuTime()));
     }
 
     /** Zero if it has ended, or the system is not Linux. */

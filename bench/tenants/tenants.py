@@ -1,6 +1,6 @@
 """Times many tenants' small runs on six cores, and checks every row and number.
 
-    taskset -c 0-5 run.py DIR PHASE...
+    taskset -c 0-5 tenants.py DIR PHASE...
 
     days:N      N times, every tenant submits one run at the same moment
     loop:S      for S seconds, every tenant submits a run as soon as its last is published
@@ -14,11 +14,11 @@ import argparse
 import subprocess
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import Cluster, started
-from work import Ended, Night, Tenants
+from workload import Ended, Night, Tenants
 
 
 def waits(runs: list[Ended]) -> str:
@@ -60,7 +60,7 @@ def trickle(cluster: Cluster, tenants: Tenants, count: int, weight: int, priorit
     alone = night.run(weight)
     with ThreadPoolExecutor(count + 1) as pool:
         beside = pool.submit(night.run, weight)
-        small = []
+        small: list[Future[Ended]] = []
         while not beside.done():
             time.sleep(1)
             if len(small) >= count:

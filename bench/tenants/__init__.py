@@ -1,1 +1,0 @@
-"""Many tenants on one cluster, alone and beside a night of long tasks."""
