@@ -398,11 +398,13 @@ final class Book implements LedgerView {
             case Change.ProjectChanged(Project project) -> store(project);
             case Change.Bound bound -> warehouse = bound.mark();
             case Change.TurnedAway(Refusal refusal) -> refusals = refusals.with(ownerOf(refusal.key()), refusal);
-            case Change.Ticketed(TicketRecord ticket) -> tickets = tickets.with(ownerOf(ticket.ticket()), ticket.ticket(), ticket);
+            case Change.Ticketed(TicketRecord ticket) ->
+                tickets = tickets.with(ownerOf(ticket.ticket()), ticket.ticket(), ticket);
             case Change.Remembered text -> remembered = remembered.with(ownerOf(text.ticket()), text.ticket(), text);
             case Change.Doubted doubted when doubted.inDoubt() -> unconfirmedFailures.add(doubted.runId());
             case Change.Doubted doubted -> unconfirmedFailures.remove(doubted.runId());
-            case Change.Advanced(String name, long last) -> series = series.plus(name, Math.max(last, series.getOrDefault(name, last)));
+            case Change.Advanced(String name, long last) ->
+                series = series.plus(name, Math.max(last, series.getOrDefault(name, last)));
         }
     }
 

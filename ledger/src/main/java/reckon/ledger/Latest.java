@@ -28,7 +28,10 @@ final class Latest<T> {
     }
 
     private Latest(
-            int most, long nextPlace, PMap<String, Entry<T>> byName, PMap<String, PSortedMap<Long, Entry<T>>> byProject) {
+            int most,
+            long nextPlace,
+            PMap<String, Entry<T>> byName,
+            PMap<String, PSortedMap<Long, Entry<T>>> byProject) {
         this.most = most;
         this.nextPlace = nextPlace;
         this.byName = byName;
@@ -60,7 +63,8 @@ final class Latest<T> {
         Latest<T> others = former == null ? this : without(former);
         var entry = new Entry<>(name, project, nextPlace, value);
         PSortedMap<Long, Entry<T>> own = others.of(project).plus(nextPlace, entry);
-        var next = new Latest<>(most, nextPlace + 1, others.byName.plus(name, entry), others.byProject.plus(project, own));
+        var next =
+                new Latest<>(most, nextPlace + 1, others.byName.plus(name, entry), others.byProject.plus(project, own));
         return own.size() > most ? next.without(own.firstEntry().getValue()) : next;
     }
 

@@ -78,8 +78,10 @@ public interface LedgerView {
 
     /** Each project has a queue of its own. Lower runs do not count, so one that is full of them keeps no higher run out. */
     default Optional<Reply.Refused> unlessRoomFor(Priority priority, String project) {
-        List<Run> rivals =
-                Lists.filter(undecided(), run -> !priority.isAbove(run.terms().priority()) && ownerOf(run.key()).equals(project));
+        List<Run> rivals = Lists.filter(
+                undecided(),
+                run -> !priority.isAbove(run.terms().priority())
+                        && ownerOf(run.key()).equals(project));
         return rivals.size() < LedgerState.MAX_UNDECIDED_RUNS
                 ? Optional.empty()
                 : Optional.of(new Reply.Refused(
@@ -191,7 +193,9 @@ public interface LedgerView {
 
     /** As {@link #committedSeries}, of one series. Empty if it does not exist. */
     default Optional<Long> committedEndOf(String name) {
-        return Stream.concat(Stream.of(series()), unpublished().stream().map(run -> run.receipt().seriesEnds()))
+        return Stream.concat(
+                        Stream.of(series()),
+                        unpublished().stream().map(run -> run.receipt().seriesEnds()))
                 .flatMap(ends -> Stream.ofNullable(ends.get(name)))
                 .max(Comparator.naturalOrder());
     }

@@ -112,27 +112,34 @@ record ProjectRules(Book book) {
             return Optional.empty();
         }
         String project = profile.project();
-        return Stream.concat(
-                        series.stream().map(name -> objectionToSeries(project, name)),
-                        profile.use().declared().stream().map(index -> objectionToIndex(project, index)))
-                .flatMap(Optional::stream)
+        return unlessOwn(project, series)
+                .or(() -> Stream.concat(
+                                series.stream().map(name -> objectionToSeries(project, name)),
+                                profile.use().declared().stream().map(index -> objectionToIndex(project, index)))
+                        .flatMap(Optional::stream)
+                        .findFirst()
+                        .map(message -> new Refused(Reason.ALREADY_BILLED, message)));
+    }
+
+    Optional<Refused> unlessOwn(String project, Collection<String> series) {
+        return series.stream()
+                .filter(name -> !book.ownerOf(name).equals(project))
                 .findFirst()
-                .map(message -> new Refused(Reason.ALREADY_BILLED, message));
+                .map(name -> new Refused(
+                        Reason.ALREADY_BILLED,
+                        "The series '%s' belongs to the project %s, and only a key that begins with %2$s/ draws from it."
+                                .formatted(name, book.ownerOf(name))));
     }
 
     private Optional<String> objectionToSeries(String project, String name) {
-        if (!book.ownerOf(name).equals(project)) {
-            return Optional.of(
-                    "The series '%s' belongs to the project %s, and only a key that begins with %2$s/ draws from it."
-                            .formatted(name, book.ownerOf(name)));
-        }
         if (book.committedEndOf(name).isPresent()) {
             return Optional.empty();
         }
         String own = Project.shortName(project, name);
         return acrossTheBorderOf(project)
-                .filter(other -> book.committedEndOf(Project.fullName(other, own)).isPresent()
-                        && book.ownerOf(Project.fullName(other, own)).equals(other))
+                .filter(other ->
+                        book.committedEndOf(Project.fullName(other, own)).isPresent()
+                                && book.ownerOf(Project.fullName(other, own)).equals(other))
                 .findFirst()
                 .map(other -> objection(
                         "series '" + own + "'",

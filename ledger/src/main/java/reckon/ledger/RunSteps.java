@@ -137,7 +137,9 @@ final class RunSteps {
         }
         Optional<Refused> overtaken = admissions
                 .unlessReplaceable(run.key(), run.profile())
-                .or(() -> book.unlessReached(run.terms().lastSeen()));
+                .or(() -> book.unlessReached(run.terms().lastSeen()))
+                .or(() -> new ProjectRules(book)
+                        .unlessOwn(run.profile().project(), publish.drawn().keySet()));
         if (overtaken.isPresent()) {
             turnAway(run, overtaken.get().message(), publish.summary());
             return overtaken.get();
@@ -148,7 +150,7 @@ final class RunSteps {
             String name = draw.getKey();
             long count = draw.getValue();
             Optional<Long> end = book.committedEndOf(name);
- long last = end.orElse(0L);
+            long last = end.orElse(0L);
             long seen = publish.seriesSeen().getOrDefault(name, 0L);
             if (seen != last) {
                 return new Refused(Reason.SERIES_MOVED, "Series '%s' moved from %d to %d".formatted(name, seen, last));

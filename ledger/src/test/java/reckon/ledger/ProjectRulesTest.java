@@ -58,6 +58,7 @@ class ProjectRulesTest {
 
     @Test
     void noRunOutsideDrawsFromAProjectsSeries() {
+        apply(new Command.StartSeries("a/INV", 4));
         admit("1");
 
         assertThat(refusalIn(commit("1", "a/INV"))).contains("belongs to the project a");

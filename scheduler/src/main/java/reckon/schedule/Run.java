@@ -95,7 +95,8 @@ final class Run {
         this.roster = new Roster(this, topology);
         avoided.addAll(shape.avoided());
         this.tallies = new Tallies(this);
-        this.newSeries = new NewSeries(request.settings().project(), request.settings().series().keySet());
+        this.newSeries = new NewSeries(
+                request.settings().project(), request.settings().series().keySet());
         this.edgeBytes = new long[shape.edges().size()];
         this.flows = new Flows(shape.edges().size());
         for (Stage stage : request.plan().stages()) {

@@ -52,7 +52,8 @@ public final class Chores {
                 }
             }
             var _ = majority.changes()
-                    .awaitAtLeisure(RETRY, () -> publisher.isClosed() || !waiting().isEmpty());
+                    .awaitAtLeisure(
+                            RETRY, () -> publisher.isClosed() || !waiting().isEmpty());
         }
     }
 

@@ -8,8 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -72,9 +70,7 @@ public final class ClusterPlanning {
                     Runtime.getRuntime().maxMemory() / (512 << 20)));
 
     private final LocalSite shared;
-    private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
-    /** So that tonight is not planned after every night of a backfill that was submitted at once. */
-    private final Semaphore highTurn = new Semaphore(1, true);
+    private final PlanningTurns turns = new PlanningTurns(PLANS_AT_ONCE, WAIT_FOR_TURN);
 
     private final Disputes disputes;
     private final RemoteSites sites;
@@ -139,7 +135,8 @@ public final class ClusterPlanning {
         LiveWorkers live = new LiveWorkers(scheduler, sites);
         List<WorkerInfo> holders = request.inputOnWorkers() ? laps.time("workers", live::all) : List.of();
         SortedMap<String, RemoteSite> machines = live.machinesOf(holders);
-        Semaphore turn = laps.time("turn", () -> takeTurn(Priority.parse(request.priority())));
+        PlanningTurns.Turn turn =
+                laps.time("turn", () -> turns.take(request.project(), Priority.parse(request.priority())));
         try {
             InputSite spread = new SpreadSite(shared, live::machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, spread);
@@ -181,7 +178,7 @@ public final class ClusterPlanning {
         }
         checkPlaces(request);
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
-        Semaphore turn = takeTurn(Priority.LOW);
+        PlanningTurns.Turn turn = turns.take(request.project(), Priority.LOW);
         try {
             InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
             Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
@@ -204,7 +201,7 @@ public final class ClusterPlanning {
     /** The input of a request that {@link #with} has failed to bind, as it is now. */
     public AdmittedListing list(PipelineRequest request, Instant now, SchedulerHost scheduler) {
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
-        Semaphore turn = takeTurn(Priority.parse(request.priority()));
+        PlanningTurns.Turn turn = turns.take(request.project(), Priority.parse(request.priority()));
         InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
         try (Catalog catalog = catalogOf(request, machines, spread)) {
             List<SourceSpec> specs = Binders.SHARED.sourcesOf(
@@ -302,22 +299,5 @@ public final class ClusterPlanning {
     private SortedMap<String, RemoteSite> awaitMachines(SchedulerHost scheduler) {
         LiveWorkers live = new LiveWorkers(scheduler, sites);
         return live.machinesOf(live.all());
-    }
-
-    /** Returns what to release. */
-    private Semaphore takeTurn(Priority priority) {
-        if (priority == Priority.HIGH && turns.tryAcquire()) {
-            return turns;
-        }
-        Semaphore queue = priority == Priority.HIGH ? highTurn : turns;
-        try {
-            if (queue.tryAcquire(WAIT_FOR_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
-                return queue;
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        throw new ReckonException(
-                ReckonException.Kind.TRANSIENT, "other requests are still being planned; their input may not answer");
     }
 }
