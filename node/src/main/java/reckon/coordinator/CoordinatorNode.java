@@ -74,7 +74,6 @@ public final class CoordinatorNode implements AutoCloseable {
     private final Transport transport;
     private final ApiServer api;
     private final FirstLook firstLook;
-    private final Thread laterRehearsal;
     private volatile Optional<Leadership> leadership = Optional.empty();
 
     /** Only for the coordinators of a new cluster. One that lost its folder is simply started. */
@@ -157,8 +156,6 @@ public final class CoordinatorNode implements AutoCloseable {
         routes.replaceAll(route ->
                 route.readsRuns() ? confirmed(route, leader) : route.confirmsChanges() ? secured(route) : route);
         api = new ApiServer(config.address(), config.credentials(), routes, tokens);
-        laterRehearsal =
-                startRehearsal(scratch.resolve("later-rehearsal"), folder -> Rehearsal.planInALull(folder, this::hasWork));
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
     }
 
@@ -180,13 +177,6 @@ public final class CoordinatorNode implements AutoCloseable {
         return route.with(request -> majority.securely(() -> route.handler().apply(request)));
     }
 
-        private boolean hasWork() {
-            return leadership
-                            .filter(leader -> !leader.admission().underWay().isEmpty())
-                            .isPresent()
-                    || !started.join().majority().read(LedgerView::undecided).isEmpty();
-        }
-
     private static Thread startRehearsal(Path folder, IOConsumer<Path> rehearsal) {
         return Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(folder, rehearsal));
     }
@@ -203,7 +193,6 @@ public final class CoordinatorNode implements AutoCloseable {
 
     @Override
     public void close() {
-        laterRehearsal.interrupt();
         api.close();
         firstLook.close();
         majority.ledger().close();
@@ -255,8 +244,15 @@ public final class CoordinatorNode implements AutoCloseable {
                     && firstWorkers.size() == LARGE_CLUSTER_WORKERS) {
                 var _ = startRehearsal(
                         started.join().scratch().resolve("large-rehearsal"),
-                        folder -> Rehearsal.planLarge(folder, CoordinatorNode.this::hasWork));
+                        folder -> Rehearsal.planLarge(folder, this::hasWork));
             }
+        }
+
+        private boolean hasWork() {
+            return leadership
+                            .filter(leader -> !leader.admission().underWay().isEmpty())
+                            .isPresent()
+                    || !started.join().majority().read(LedgerView::undecided).isEmpty();
         }
 
         @Override

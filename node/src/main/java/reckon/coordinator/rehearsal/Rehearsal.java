@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.io.IOUtils;
 import reckon.api.ApiJson;
@@ -55,8 +54,6 @@ public final class Rehearsal {
     private static final int ROWS_PER_FILE = 3000;
     private static final int PLANS = 4;
     private static final int LARGE_PLANS = 48;
-    private static final int LULL_PLANS = 8;
-    private static final int LULL_SECONDS = 90;
     private static final int LARGE_ROWS = 80_000;
     private static final PlanOptions.Cluster CLUSTER = new PlanOptions.Cluster(4, 4, 8, 1 << 30);
     private static final String ROWS = """
@@ -131,25 +128,6 @@ public final class Rehearsal {
      * @param busy whether there is real work, which ends it
      */
     public static void planLarge(Path folder, BooleanSupplier busy) throws IOException {
-        planJob(folder, LARGE_PLANS, busy);
-    }
-
-    /**
-     * Waits for a lull, and then plans a night. So a follower that takes over during an admission repeats it about as quickly as the
-     * leader would, and neither has paid for that at its start. An interrupt ends the wait.
-     */
-    public static void planInALull(Path folder, BooleanSupplier busy) throws IOException {
-        try {
-            for (int idle = 0; idle < LULL_SECONDS; idle = busy.getAsBoolean() ? 0 : idle + 1) {
-                TimeUnit.SECONDS.sleep(1);
-            }
-        } catch (InterruptedException closed) {
-            return;
-        }
-        planJob(folder, LULL_PLANS, busy);
-    }
-
-    private static void planJob(Path folder, int plans, BooleanSupplier busy) throws IOException {
         MadeUpJob.write(folder, 1, LARGE_ROWS, 1);
         PipelineRequest request = ApiJson.MAPPER.convertValue(
                 Map.of("sql", MadeUpJob.sql(), "input", folder.toString()), PipelineRequest.class);
@@ -162,7 +140,7 @@ public final class Rehearsal {
                         new MadeUpSite(machine, site, asked -> surveys.computeIfAbsent(asked, site::survey)));
             }
             var cluster = new PlanOptions.Cluster(machines.size(), machines.size(), machines.size(), 1 << 30);
-            for (int i = 0; i < plans && !busy.getAsBoolean(); i++) {
+            for (int i = 0; i < LARGE_PLANS && !busy.getAsBoolean(); i++) {
                 admit(
                         request,
                         site,
