@@ -33,6 +33,9 @@ public final class Client {
     private static final Duration PAUSE = Duration.ofMillis(40);
     private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
+    /** The others may need so long to replace a silent leader, and name it meanwhile. */
+    private static final Duration ELECTION = Duration.ofSeconds(1);
+
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Credentials credentials;
     private final Duration patience;
@@ -151,6 +154,8 @@ public final class Client {
         String rejection = null;
         Duration timeout = SHORTEST_TIMEOUT;
         long giveUp = System.nanoTime() + patience.toNanos();
+        int silent = -1;
+        long shunnedUntil = 0;
         for (int tries = 1; ; tries++) {
             Endpoint endpoint = endpoints.get(current);
             int next = (current + 1) % endpoints.size();
@@ -199,11 +204,16 @@ public final class Client {
             } catch (SocketTimeoutException e) {
                 troubles.put(endpoint.address(), "no answer");
                 timeout = timeout.plus(timeout.dividedBy(2));
+                silent = current;
+                shunnedUntil = System.nanoTime() + ELECTION.toNanos();
             } catch (IOException e) {
                 troubles.put(endpoint.address(), String.valueOf(e.getMessage()));
             }
-            current = next;
-            if (tries % endpoints.size() == 0) {
+            current = next == silent ? (next + 1) % endpoints.size() : next;
+            if (current != next) {
+                LockSupport.parkNanos(PAUSE.toNanos());
+                silent = System.nanoTime() - shunnedUntil < 0 ? silent : -1;
+            } else if (tries % endpoints.size() == 0) {
                 // While the token is being changed, some coordinators have the one and some the other.
                 if (rejection != null && !wasAccepted) {
                     throw new ReckonException(ReckonException.Kind.USAGE, rejection);

@@ -12,6 +12,9 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.net.SocketTimeoutException;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -60,6 +63,27 @@ class SilentCoordinatorTest {
                     client("right", paused.getLocalPort(), leader.getAddress().getPort());
             assertThat(client.post("/v1/runs", LONG_REQUEST).path("bytes").asInt())
                     .isEqualTo(LIST_BYTES + "{'expect':''}".length());
+        }
+    }
+
+    @Test
+    void aSilentLeaderIsNotWaitedForAgainWhileTheOthersElect() throws IOException {
+        try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            var named = new ArrayDeque<>(List.of(paused.getLocalPort(), leader.getAddress().getPort()));
+            leader.createContext("/follower", exchange -> {
+                try (exchange) {
+                    Integer port = named.poll();
+                    byte[] body = "{\"leader\":\"127.0.0.1:%d\"}".formatted(port).getBytes(UTF_8);
+                    exchange.sendResponseHeaders(port == null ? 200 : 307, body.length);
+                    exchange.getResponseBody().write(body);
+                }
+            });
+            assertThat(client("right", paused.getLocalPort(), leader.getAddress().getPort())
+                            .get("/follower"))
+                    .isPresent();
+            paused.setSoTimeout(1);
+            paused.accept().close();
+            assertThatThrownBy(paused::accept).isInstanceOf(SocketTimeoutException.class);
         }
     }
 
