@@ -58,6 +58,27 @@ a choice fails on a lost revision, whose number would be used twice. A mutant th
 A replacement is the one change after which a majority of the new members need not meet a majority of the old. So it first writes a watermark that forbids a rescue, and
 needs the store for that. The next watermark lifts it.
 
+## Is a watermark as good as an entry of the logbook?
+
+The plan was to put whatever is confirmed behind the logbook's conditional write. So a second reading (by a model) followed every answer that a client can get, and asked what a rescue could take from it.
+
+The two differ in what stops an old leader. An entry stops it by taking its place in the logbook. A watermark stops nobody, and the round that follows it does: heirs stand behind their gates before they list, so a leader that still hears
+from a majority has written before that listing. This needs a listing that shows every name whose write has returned. The logbook's survey needs the same. A sweep deletes only names below one that was written before it, so a listing beside it
+still sees that one. What the logbook would add is the content of a lost command, and with it a way on where the heirs now stop. That is availability, and not safety.
+
+The argument held, but three answers did not wait for it:
+
+| Hole | How it could be met | Mended by |
+|---|---|---|
+| A POST was secured by whichever term led when its work had ended. | Its command is applied, and it then waits for the store. Meanwhile the others go on without that command, and this member is filled afresh and leads again. All that it has is safe, so it confirms. | `Majority.securely` refuses if the era has changed meanwhile. The client repeats. |
+| The lists of tokens, projects and indexes showed what was not safe. | `token revoke` exits with 3, `token list` says revoked, and a rescue brings the token back. | Those lists wait as a POST does. |
+| The end of a trial or a query has no record in the warehouse, and was told at once. | Its client reads the output, while the trial runs again. | That answer waits too. |
+
+All three were found by reading, and none was provoked on real processes. `CustodyTest` has the first. `status` still shows what is not safe, so that it answers while a coordinator and the store are both away.
+
+One suspicion was wrong. A leader takes an unknown run for failed if its number is not beyond its own log, and after a rescue numbers are used again. But only decisions that change the ledger have numbers, so such a leader has one that is not safe, and
+deletes nothing. The simulator had never used a number twice, and does now.
+
 ## Evidence
 
 All figures are measured. `RescueSimulationTest` runs the real `RestartRule`, `Rescue` and `Safekeeping` over a model of Raft, with three or five members. For four minutes it kills, pauses and cuts them off,

@@ -9,10 +9,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.net.SocketTimeoutException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -69,16 +69,21 @@ class SilentCoordinatorTest {
     @Test
     void aSilentLeaderIsNotWaitedForAgainWhileTheOthersElect() throws IOException {
         try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            var named = new ArrayDeque<>(List.of(paused.getLocalPort(), leader.getAddress().getPort()));
+            var named = new ArrayDeque<>(
+                    List.of(paused.getLocalPort(), leader.getAddress().getPort()));
             leader.createContext("/follower", exchange -> {
                 try (exchange) {
                     Integer port = named.poll();
-                    byte[] body = "{\"leader\":\"127.0.0.1:%d\"}".formatted(port).getBytes(UTF_8);
+                    byte[] body =
+                            "{\"leader\":\"127.0.0.1:%d\"}".formatted(port).getBytes(UTF_8);
                     exchange.sendResponseHeaders(port == null ? 200 : 307, body.length);
                     exchange.getResponseBody().write(body);
                 }
             });
-            assertThat(client("right", paused.getLocalPort(), leader.getAddress().getPort())
+            assertThat(client(
+                                    "right",
+                                    paused.getLocalPort(),
+                                    leader.getAddress().getPort())
                             .get("/follower"))
                     .isPresent();
             paused.setSoTimeout(1);
