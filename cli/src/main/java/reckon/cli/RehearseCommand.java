@@ -1,5 +1,7 @@
 package reckon.cli;
 
+import reckon.peers.Role;
+import reckon.api.Https;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,9 +48,10 @@ final class RehearseCommand implements Callable<Integer> {
         Path folder = Files.createTempDirectory(TemporaryCluster.usualParent(), "reckon-")
                 .toRealPath();
         try {
-            // Every node's first act is a look at the warehouse.
-            StoreRehearsal.run();
             Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
+// Every node's first act is a look at the warehouse.
+StoreRehearsal.run(null);
+StoreRehearsal.run(Https.of(credentials, Role.WORKER));
             Address address = Address.parse(Layout.onFreePorts(Layout.Size.forThisMachine())
                     .coordinators()
                     .getFirst());

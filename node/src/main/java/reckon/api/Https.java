@@ -39,12 +39,17 @@ public final class Https {
     }
 
     static SSLContext server(Credentials credentials) {
+        return of(credentials, Role.COORDINATOR);
+    }
+
+    /** Shows the certificate of a role, and trusts only that role. */
+    public static SSLContext of(Credentials credentials, Role role) {
         try {
-            Identity identity = credentials.identity(Role.COORDINATOR);
+            Identity identity = credentials.identity(role);
             KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keys.init(Pem.keyStore(identity.certificate(), identity.key(), "node", ""), new char[0]);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keys.getKeyManagers(), null, null);
+            context.init(keys.getKeyManagers(), new TrustManager[] {new RoleTrust(identity.authorities(), role)}, null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw unusable(credentials, e);

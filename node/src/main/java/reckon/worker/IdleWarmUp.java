@@ -1,5 +1,8 @@
 package reckon.worker;
 
+import reckon.peers.Role;
+import reckon.net.Credentials;
+import reckon.api.Https;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -92,8 +95,9 @@ final class IdleWarmUp {
         this.firstPause = firstPause;
     }
 
-    /** @param traffic sends a round of messages, unless it is told that the warm-up has stopped */
-    static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic) {
+    /** @param traffic sends a round of messages, unless it is told that the warm-up has stopped
+* @param store rehearses requests to the store
+*/ static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic, Runnable store) {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Step> steps = new ArrayList<>();
@@ -105,11 +109,11 @@ final class IdleWarmUp {
             Step first = warmUp.sideBySide(steps);
             steps.clear();
             steps.add(first);
-            var _ = thread(IdleWarmUp::warmStore);
+            var _ = thread(store);
         }
         int atOnce = steps.size();
         if (!HAS_SPARE_CORES) {
-            steps.add(Step.round(_ -> warmStore()));
+            steps.add(Step.round(_ -> store.run()));
         }
         if (runs.fits()) {
             IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(Step.round(stop -> runs.play(round, stop))));
@@ -139,7 +143,7 @@ final class IdleWarmUp {
     /** One step of them all. Its trials give way to no run, and so no run waits for them. */
     Step sideBySide(List<Step> steps) {
         List<Thread> threads =
-                Lists.map(steps, step -> thread(() -> step.action().test(() -> closed)));
+                Lists.map(steps, step -> thread(() -> { var _ = step.action().test(() -> closed); }));
         return Step.round(_ -> {
             try {
                 for (Thread thread : threads) {
@@ -171,9 +175,9 @@ final class IdleWarmUp {
         return threads.getCurrentThreadCpuTime() - usedBefore > TRIAL.toNanos() / 2;
     }
 
-    private static void warmStore() {
+    static void warmStore(Credentials credentials) {
         if (S3Settings.from(System.getenv()).namesStore()) {
-            S3Store.shared().warmUp();
+            S3Store.shared().warmUp(() -> Https.of(credentials, Role.WORKER));
         }
     }
 

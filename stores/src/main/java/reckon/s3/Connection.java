@@ -1,5 +1,7 @@
 package reckon.s3;
 
+import javax.net.SocketFactory;
+import java.util.function.Supplier;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +52,7 @@ record Connection(InetAddress address, Socket socket, DefaultBHttpClientConnecti
     }
 
     /** @param certified the name that its certificate must have, or null for plain HTTP */
-    static Connection open(InetSocketAddress target, @Nullable String certified, Duration timeout) throws IOException {
+static Connection open(InetSocketAddress target, @Nullable String certified, Supplier<SocketFactory> tls, Duration timeout) throws IOException {
         Socket socket = certified == null ? new Socket(Proxy.NO_PROXY) : new BufferedSocket();
         try {
             socket.setTcpNoDelay(true);
@@ -60,7 +62,7 @@ record Connection(InetAddress address, Socket socket, DefaultBHttpClientConnecti
             if (certified == null) {
                 http.bind(socket);
             } else {
-                http.bind(secured(socket, certified), socket);
+                http.bind(secured((SSLSocketFactory) tls.get(), socket, certified), socket);
             }
             return new Connection(target.getAddress(), socket, http, System.nanoTime());
         } catch (IOException | RuntimeException e) {
@@ -69,9 +71,9 @@ record Connection(InetAddress address, Socket socket, DefaultBHttpClientConnecti
         }
     }
 
-    private static SSLSocket secured(Socket socket, String name) throws IOException {
+    private static SSLSocket secured(SSLSocketFactory sockets, Socket socket, String name) throws IOException {
         SSLSocket tls = (SSLSocket)
-                ((SSLSocketFactory) SSLSocketFactory.getDefault()).createSocket(socket, name, socket.getPort(), true);
+                sockets.createSocket(socket, name, socket.getPort(), true);
         SSLParameters parameters = tls.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         tls.setSSLParameters(parameters);

@@ -1,5 +1,8 @@
 package reckon.s3;
 
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.SocketFactory;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -37,6 +40,7 @@ final class Connections implements SdkHttpClient {
     private final Duration timeout;
     private final Resolver resolver;
     private final Predicate<URI> isBehindProxy;
+private final Supplier<SocketFactory> tls;
     private final Map<Origin, SdkHttpClient> clients = new ConcurrentHashMap<>();
 
     Connections(Duration timeout) {
@@ -44,6 +48,11 @@ final class Connections implements SdkHttpClient {
     }
 
     Connections(Duration timeout, Resolver resolver, Predicate<URI> isBehindProxy) {
+this(timeout, resolver, isBehindProxy, SSLSocketFactory::getDefault);
+}
+
+Connections(Duration timeout, Resolver resolver, Predicate<URI> isBehindProxy, Supplier<SocketFactory> tls) {
+this.tls = tls;
         this.timeout = timeout;
         this.resolver = resolver;
         this.isBehindProxy = isBehindProxy;
@@ -71,8 +80,7 @@ final class Connections implements SdkHttpClient {
                         .connectionTimeout(Connection.MAX_CONNECT_TIME)
                         .socketTimeout(timeout)
                         .build()
-                : new Host(head.host(), head.port(), head.protocol().equals("https"), timeout, resolver);
-    }
+                : new Host(head.host(), head.port(), head.protocol().equals("https"), timeout, resolver, tls); }
 
     @Override
     public void close() {

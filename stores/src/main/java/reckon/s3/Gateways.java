@@ -1,5 +1,6 @@
 package reckon.s3;
 
+import javax.net.ssl.SSLSocketFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -90,7 +91,14 @@ final class Gateways {
     /** Builds now what the first request to each gateway would. It connects to none. */
     void prepare() {
         all.forEach(Gateway::client);
-    }
+if (speakTls()) {
+var _ = SSLSocketFactory.getDefault();
+}
+}
+
+boolean speakTls() {
+return all.stream().anyMatch(one -> one.endpoint == null || "https".equals(one.endpoint.getScheme()));
+}
 
     int count() {
         return all.size();

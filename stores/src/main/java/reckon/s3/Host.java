@@ -1,5 +1,7 @@
 package reckon.s3;
 
+import javax.net.SocketFactory;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,13 +40,15 @@ final class Host implements SdkHttpClient {
     private final boolean isSecure;
     private final Duration timeout;
     private final Connections.Resolver resolver;
+private final Supplier<SocketFactory> tls;
     /** The latest first. */
     private final Deque<Idle> idle = new ArrayDeque<>();
 
     private final Map<InetAddress, Integer> openCounts = new HashMap<>();
     private final Map<InetAddress, Long> failedNanos = new HashMap<>();
 
-    Host(String name, int port, boolean isSecure, Duration timeout, Connections.Resolver resolver) {
+    Host(String name, int port, boolean isSecure, Duration timeout, Connections.Resolver resolver, Supplier<SocketFactory> tls) {
+this.tls = tls;
         this.name = name;
         this.port = port;
         this.isSecure = isSecure;
@@ -80,7 +84,7 @@ final class Host implements SdkHttpClient {
         while (true) {
             InetAddress address = choose(left);
             try {
-                return Connection.open(new InetSocketAddress(address, port), isSecure ? name : null, timeout);
+                return Connection.open(new InetSocketAddress(address, port), isSecure ? name : null, tls, timeout);
             } catch (IOException e) {
                 if (!failedToReach(address, left)) {
                     throw e;

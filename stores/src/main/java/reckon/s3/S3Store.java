@@ -1,5 +1,6 @@
 package reckon.s3;
 
+import javax.net.ssl.SSLContext;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,14 +84,17 @@ public final class S3Store {
         return shared;
     }
 
-    /** So that the first read or upload does not wait for the SDK to be loaded and compiled. Nothing leaves the machine. */
-    public void warmUp() {
-        gateways.prepare();
+    /**
+     * So that the first read or upload does not wait for the SDK to be loaded and compiled. Nothing leaves the machine.
+     *
+     * @param own has a certificate, and trusts that
+     */
+    public void warmUp(Supplier<SSLContext> own) {
         try {
-            StoreRehearsal.run();
-        } catch (IOException e) {
-            throw ReckonException.of("rehearse requests to the store", e);
-        }
+            gateways.prepare();
+StoreRehearsal.run(gateways.speakTls() ? own.get() : null);
+} catch (IOException e) {
+            throw ReckonException.of("rehearse requests to the store", e); }
     }
 
     public int gatewayCount() {

@@ -1,5 +1,11 @@
 package reckon.s3;
 
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import javax.net.ssl.SSLContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
@@ -13,24 +19,42 @@ import java.util.List;
 /** Takes reads and uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that keeps nothing. */
 public final class StoreRehearsal {
     private static final String HOST = "127.0.0.1";
-    private static final int UPLOADS = 60;
+    private static final int UPLOADS = 20;
     private static final int BYTES = 2 << 20;
     private static final int READS = 300;
     private static final int READ_BYTES = 2 * Download.SEGMENT_BYTES;
+
+    /** Each is followed by a handshake. */
+    private static final int HEADS = 40;
+
+    private static final byte[] LISTING = ("<ListBucketResult><IsTruncated>false</IsTruncated>"
+                    + "<Contents><Key>table/file</Key><ETag>version</ETag><Size>1</Size></Contents></ListBucketResult>")
+            .getBytes(StandardCharsets.UTF_8);
     private static final int OK = 200;
     private static final int NO_BODY = -1;
 
     private StoreRehearsal() {}
 
-    public static void run() throws IOException {
-        HttpServer server = HttpServer.create(
-                new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", StoreRehearsal::answer);
+    /** @param tls has a certificate, and trusts that under any name. Null for plain HTTP. */
+    public static void run(@Nullable SSLContext tls) throws IOException {
+        // Else each answer's body waits for the acknowledgement of its head.
+System.setProperty("sun.net.httpserver.nodelay", "true");
+HttpServer server = tls == null ? HttpServer.create() : secureServer(tls);
+        server.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
+        server.createContext("/", StoreRehearsal::answer);
         server.start();
-        try (Connections http = new Connections(S3Settings.DEFAULT_TIMEOUT, InetAddress::getAllByName, _ -> false)) {
-            use(URI.create("http://" + HOST + ":" + server.getAddress().getPort()), http);
+        try (Connections http = new Connections(
+                S3Settings.DEFAULT_TIMEOUT, InetAddress::getAllByName, _ -> false, () -> Objects.requireNonNull(tls).getSocketFactory())) {
+            use(URI.create((tls == null ? "http://" : "https://") + HOST + ":" + server.getAddress().getPort()), http);
         } finally {
             server.stop(0);
         }
+    }
+
+    private static HttpServer secureServer(SSLContext tls) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(tls));
+        return server;
     }
 
     private static void use(URI server, Connections http) {
@@ -44,15 +68,20 @@ public final class StoreRehearsal {
                         false,
                         S3Settings.DEFAULT_TIMEOUT),
                 http);
-        Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
-        byte[] body = new byte[BYTES];
         S3Address object = new S3Address("rehearsal", "table/file");
-        for (int i = 0; i < UPLOADS; i++) {
-            var _ = uploads.putAnew(() -> new ByteArrayInputStream(body), BYTES, () -> object, i, () -> false);
-        }
         S3Store store = new S3Store(gateways, S3Settings.DEFAULT_TIMEOUT);
+        // In the order in which a run needs them.
+        store.forEach(object.bucket(), "table/", _ -> {});
         for (int i = 0; i < READS; i++) {
             store.read(object, "version", 0, READ_BYTES).close();
+        }
+        for (int i = 0; i < HEADS; i++) {
+            var _ = store.bytesOfPart(object, "version", 1);
+        }
+        Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
+        byte[] body = new byte[BYTES];
+        for (int i = 0; i < UPLOADS; i++) {
+            var _ = uploads.putAnew(() -> new ByteArrayInputStream(body), BYTES, () -> object, i, () -> false);
         }
     }
 
@@ -60,9 +89,13 @@ public final class StoreRehearsal {
         try (exchange) {
             exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
             exchange.getResponseHeaders().add("ETag", "version");
+            if (exchange.getRequestMethod().equals("HEAD")) {
+                exchange.getResponseHeaders().add("Connection", "close");
+            }
             if (exchange.getRequestMethod().equals("GET")) {
-                exchange.sendResponseHeaders(OK, READ_BYTES);
-                exchange.getResponseBody().write(new byte[READ_BYTES]);
+                byte[] body = exchange.getRequestHeaders().containsKey("Range") ? new byte[READ_BYTES] : LISTING;
+                exchange.sendResponseHeaders(OK, body.length);
+                exchange.getResponseBody().write(body);
             } else {
                 exchange.sendResponseHeaders(OK, NO_BODY);
             }
