@@ -1,7 +1,5 @@
 package reckon.cli;
 
-import reckon.peers.Role;
-import reckon.api.Https;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import reckon.api.Https;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.member.Ports;
@@ -24,6 +23,7 @@ import reckon.local.TemporaryCluster;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
+import reckon.peers.Role;
 import reckon.plan.Installation;
 import reckon.s3.StoreRehearsal;
 import reckon.sample.MadeUpJob;
@@ -49,9 +49,9 @@ final class RehearseCommand implements Callable<Integer> {
                 .toRealPath();
         try {
             Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
-// Every node's first act is a look at the warehouse.
-StoreRehearsal.run(null);
-StoreRehearsal.run(Https.of(credentials, Role.WORKER));
+            // Every node's first act is a look at the warehouse.
+            StoreRehearsal.run(null);
+            StoreRehearsal.run(Https.of(credentials, Role.WORKER));
             Address address = Address.parse(Layout.onFreePorts(Layout.Size.forThisMachine())
                     .coordinators()
                     .getFirst());

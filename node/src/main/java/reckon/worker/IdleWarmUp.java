@@ -1,8 +1,5 @@
 package reckon.worker;
 
-import reckon.peers.Role;
-import reckon.net.Credentials;
-import reckon.api.Https;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -22,8 +19,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.Https;
 import reckon.input.csv.ByteMasks;
+import reckon.net.Credentials;
 import reckon.parquet.SnappyTrial;
+import reckon.peers.Role;
 import reckon.plan.Lists;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
@@ -96,8 +96,9 @@ final class IdleWarmUp {
     }
 
     /** @param traffic sends a round of messages, unless it is told that the warm-up has stopped
-* @param store rehearses requests to the store
-*/ static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic, Runnable store) {
+     * @param store rehearses requests to the store
+     */
+    static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic, Runnable store) {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Step> steps = new ArrayList<>();
@@ -142,8 +143,11 @@ final class IdleWarmUp {
 
     /** One step of them all. Its trials give way to no run, and so no run waits for them. */
     Step sideBySide(List<Step> steps) {
-        List<Thread> threads =
-                Lists.map(steps, step -> thread(() -> { var _ = step.action().test(() -> closed); }));
+        List<Thread> threads = Lists.map(
+                steps,
+                step -> thread(() -> {
+                    var _ = step.action().test(() -> closed);
+                }));
         return Step.round(_ -> {
             try {
                 for (Thread thread : threads) {

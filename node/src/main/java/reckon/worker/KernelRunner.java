@@ -34,7 +34,12 @@ final class KernelRunner implements TaskRunner {
     private final boolean isLarge;
 
     KernelRunner(
-            Kernel kernel, PlayedRuns played, Consumer<BooleanSupplier> traffic, Runnable store, InputRoots roots, MemorySplit memory) {
+            Kernel kernel,
+            PlayedRuns played,
+            Consumer<BooleanSupplier> traffic,
+            Runnable store,
+            InputRoots roots,
+            MemorySplit memory) {
         this.isLarge = memory.heapBytes() >= IdleWarmUp.LEAST_HEAP_FOR_TRIALS;
         this.played = played;
         this.roots = roots;

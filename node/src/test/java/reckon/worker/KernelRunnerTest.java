@@ -40,7 +40,12 @@ class KernelRunnerTest {
         // The warm-up needs the kernel's lock, so it cannot end before this block does.
         synchronized (kernel) {
             try (var runner = new KernelRunner(
-                    kernel, new PlayedRuns(dir.resolve("played"), memory), _ -> {}, () -> {}, InputRoots.anywhere(), memory)) {
+                    kernel,
+                    new PlayedRuns(dir.resolve("played"), memory),
+                    _ -> {},
+                    () -> {},
+                    InputRoots.anywhere(),
+                    memory)) {
                 assertThat(CompletableFuture.supplyAsync(
                                 () -> runner.run(work, 0, 0, "a", new NoEdges()).store()))
                         .succeedsWithin(Duration.ofSeconds(30))
@@ -65,7 +70,12 @@ class KernelRunnerTest {
         var memory = MemorySplit.of(1L << 30, 1);
         var roots = InputRoots.of(List.of(dir.resolve("own").toString()));
         try (var runner = new KernelRunner(
-                new Kernel(dir, 1, memory), new PlayedRuns(dir.resolve("played"), memory), _ -> {}, () -> {}, roots, memory)) {
+                new Kernel(dir, 1, memory),
+                new PlayedRuns(dir.resolve("played"), memory),
+                _ -> {},
+                () -> {},
+                roots,
+                memory)) {
             assertThatThrownBy(() -> runner.run(work, 0, 0, "a", new NoEdges()))
                     .hasMessageContaining("is under no --input-root");
         }

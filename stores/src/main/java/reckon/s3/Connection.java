@@ -1,7 +1,5 @@
 package reckon.s3;
 
-import javax.net.SocketFactory;
-import java.util.function.Supplier;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +8,8 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.function.Supplier;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -52,7 +52,9 @@ record Connection(InetAddress address, Socket socket, DefaultBHttpClientConnecti
     }
 
     /** @param certified the name that its certificate must have, or null for plain HTTP */
-static Connection open(InetSocketAddress target, @Nullable String certified, Supplier<SocketFactory> tls, Duration timeout) throws IOException {
+    static Connection open(
+            InetSocketAddress target, @Nullable String certified, Supplier<SocketFactory> tls, Duration timeout)
+            throws IOException {
         Socket socket = certified == null ? new Socket(Proxy.NO_PROXY) : new BufferedSocket();
         try {
             socket.setTcpNoDelay(true);
@@ -72,8 +74,7 @@ static Connection open(InetSocketAddress target, @Nullable String certified, Sup
     }
 
     private static SSLSocket secured(SSLSocketFactory sockets, Socket socket, String name) throws IOException {
-        SSLSocket tls = (SSLSocket)
-                sockets.createSocket(socket, name, socket.getPort(), true);
+        SSLSocket tls = (SSLSocket) sockets.createSocket(socket, name, socket.getPort(), true);
         SSLParameters parameters = tls.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         tls.setSSLParameters(parameters);

@@ -1,8 +1,5 @@
 package reckon.s3;
 
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.SocketFactory;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -14,6 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -40,7 +40,7 @@ final class Connections implements SdkHttpClient {
     private final Duration timeout;
     private final Resolver resolver;
     private final Predicate<URI> isBehindProxy;
-private final Supplier<SocketFactory> tls;
+    private final Supplier<SocketFactory> tls;
     private final Map<Origin, SdkHttpClient> clients = new ConcurrentHashMap<>();
 
     Connections(Duration timeout) {
@@ -48,11 +48,11 @@ private final Supplier<SocketFactory> tls;
     }
 
     Connections(Duration timeout, Resolver resolver, Predicate<URI> isBehindProxy) {
-this(timeout, resolver, isBehindProxy, SSLSocketFactory::getDefault);
-}
+        this(timeout, resolver, isBehindProxy, SSLSocketFactory::getDefault);
+    }
 
-Connections(Duration timeout, Resolver resolver, Predicate<URI> isBehindProxy, Supplier<SocketFactory> tls) {
-this.tls = tls;
+    Connections(Duration timeout, Resolver resolver, Predicate<URI> isBehindProxy, Supplier<SocketFactory> tls) {
+        this.tls = tls;
         this.timeout = timeout;
         this.resolver = resolver;
         this.isBehindProxy = isBehindProxy;
@@ -80,7 +80,8 @@ this.tls = tls;
                         .connectionTimeout(Connection.MAX_CONNECT_TIME)
                         .socketTimeout(timeout)
                         .build()
-                : new Host(head.host(), head.port(), head.protocol().equals("https"), timeout, resolver, tls); }
+                : new Host(head.host(), head.port(), head.protocol().equals("https"), timeout, resolver, tls);
+    }
 
     @Override
     public void close() {

@@ -1,6 +1,5 @@
 package reckon.s3;
 
-import javax.net.ssl.SSLSocketFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocketFactory;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -91,14 +91,14 @@ final class Gateways {
     /** Builds now what the first request to each gateway would. It connects to none. */
     void prepare() {
         all.forEach(Gateway::client);
-if (speakTls()) {
-var _ = SSLSocketFactory.getDefault();
-}
-}
+        if (speakTls()) {
+            var _ = SSLSocketFactory.getDefault();
+        }
+    }
 
-boolean speakTls() {
-return all.stream().anyMatch(one -> one.endpoint == null || "https".equals(one.endpoint.getScheme()));
-}
+    boolean speakTls() {
+        return all.stream().anyMatch(one -> one.endpoint == null || "https".equals(one.endpoint.getScheme()));
+    }
 
     int count() {
         return all.size();

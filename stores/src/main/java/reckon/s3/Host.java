@@ -1,7 +1,5 @@
 package reckon.s3;
 
-import javax.net.SocketFactory;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +13,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -40,15 +40,21 @@ final class Host implements SdkHttpClient {
     private final boolean isSecure;
     private final Duration timeout;
     private final Connections.Resolver resolver;
-private final Supplier<SocketFactory> tls;
+    private final Supplier<SocketFactory> tls;
     /** The latest first. */
     private final Deque<Idle> idle = new ArrayDeque<>();
 
     private final Map<InetAddress, Integer> openCounts = new HashMap<>();
     private final Map<InetAddress, Long> failedNanos = new HashMap<>();
 
-    Host(String name, int port, boolean isSecure, Duration timeout, Connections.Resolver resolver, Supplier<SocketFactory> tls) {
-this.tls = tls;
+    Host(
+            String name,
+            int port,
+            boolean isSecure,
+            Duration timeout,
+            Connections.Resolver resolver,
+            Supplier<SocketFactory> tls) {
+        this.tls = tls;
         this.name = name;
         this.port = port;
         this.isSecure = isSecure;

@@ -1,6 +1,5 @@
 package reckon.s3;
 
-import javax.net.ssl.SSLContext;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -92,9 +92,10 @@ public final class S3Store {
     public void warmUp(Supplier<SSLContext> own) {
         try {
             gateways.prepare();
-StoreRehearsal.run(gateways.speakTls() ? own.get() : null);
-} catch (IOException e) {
-            throw ReckonException.of("rehearse requests to the store", e); }
+            StoreRehearsal.run(gateways.speakTls() ? own.get() : null);
+        } catch (IOException e) {
+            throw ReckonException.of("rehearse requests to the store", e);
+        }
     }
 
     public int gatewayCount() {

@@ -1,20 +1,20 @@
 package reckon.s3;
 
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.SSLContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Takes reads and uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that keeps nothing. */
 public final class StoreRehearsal {
@@ -38,14 +38,20 @@ public final class StoreRehearsal {
     /** @param tls has a certificate, and trusts that under any name. Null for plain HTTP. */
     public static void run(@Nullable SSLContext tls) throws IOException {
         // Else each answer's body waits for the acknowledgement of its head.
-System.setProperty("sun.net.httpserver.nodelay", "true");
-HttpServer server = tls == null ? HttpServer.create() : secureServer(tls);
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        HttpServer server = tls == null ? HttpServer.create() : secureServer(tls);
         server.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
         server.createContext("/", StoreRehearsal::answer);
         server.start();
         try (Connections http = new Connections(
-                S3Settings.DEFAULT_TIMEOUT, InetAddress::getAllByName, _ -> false, () -> Objects.requireNonNull(tls).getSocketFactory())) {
-            use(URI.create((tls == null ? "http://" : "https://") + HOST + ":" + server.getAddress().getPort()), http);
+                S3Settings.DEFAULT_TIMEOUT,
+                InetAddress::getAllByName,
+                _ -> false,
+                () -> Objects.requireNonNull(tls).getSocketFactory())) {
+            use(
+                    URI.create((tls == null ? "http://" : "https://") + HOST + ":"
+                            + server.getAddress().getPort()),
+                    http);
         } finally {
             server.stop(0);
         }

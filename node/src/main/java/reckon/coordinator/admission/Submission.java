@@ -7,11 +7,13 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.records.AdmittedPlan;
 import reckon.coordinator.records.Unplanned;
+import reckon.input.Parallel;
 import reckon.input.catalog.AdmittedListing;
 import reckon.ledger.Command;
 import reckon.ledger.PublishedRuns;
@@ -83,21 +85,24 @@ public record Submission(String key, PipelineRequest request, Instant time, long
         List<String> covers = readsItsOwnTables(profile)
                 ? List.of()
                 : published.shownTo(profile).stream().map(Run::key).toList();
+        Future<String> digest =
+                Parallel.start("digest", () -> RunDigest.of(request, InputRecord.filesOf(plan.sources())));
+        byte[] encoded = new AdmittedPlan(
+                        request,
+                        plan,
+                        Explanation.of(billing.planned()),
+                        covers,
+                        DrawnFormulas.ofOutputs(billing.pipeline().steps()),
+                        billing.plan().revisable(),
+                        null)
+                .encode();
         return new Command.Admit(
                 key,
-                RunDigest.of(request, InputRecord.filesOf(plan.sources())),
+                Parallel.await(digest),
                 plan.drawsNumbers(),
                 time.toEpochMilli(),
                 deadlineMillis,
-                new AdmittedPlan(
-                                request,
-                                plan,
-                                Explanation.of(billing.planned()),
-                                covers,
-                                DrawnFormulas.ofOutputs(billing.pipeline().steps()),
-                                billing.plan().revisable(),
-                                null)
-                        .encode(),
+                encoded,
                 profile,
                 published.seenBy(profile, read));
     }

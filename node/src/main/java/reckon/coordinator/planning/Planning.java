@@ -282,7 +282,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
 
     /** The files of the run's input, each counted once. */
     public static int inputFiles(List<Source> sources) {
-        return InputRecord.filesOf(sources).size();
+        return InputRecord.countOf(sources);
     }
 
     /** The paths that lead to tables of earlier runs, without {@code published/} in front. */
