@@ -1,5 +1,12 @@
 package reckon.worker;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import reckon.plan.Pinning;
+import reckon.plan.Split;
+import reckon.plan.Format;
+import reckon.plan.SourceSpec;
+import reckon.plan.Source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +36,18 @@ record PageChain(int stages, int tasks, int pagesPerBlock, int pageBytes) implem
         }
         var round = new StagePlan.Round(0, List.of(new StagePlan.Agreement("first", 0, false)));
         return new StagePlan(List.of(), all, edges, List.of(round), List.of());
+    }
+
+    /** Its first stage is a long scan, of files that nothing opens. */
+    StagePlan scanning() {
+        StagePlan plan = plan(Edge.Mode.KEEP);
+        var file = new Source.PinnedFile("f", 1, "", 1, 1, List.of());
+        var spec = new SourceSpec.Files(Format.PARQUET, List.of(), new TreeMap<>());
+        var scan = new Stage.Step("s", new Rel.Scan(0, List.of()), List.of());
+        List<Stage> all = new ArrayList<>(plan.stages());
+        all.set(0, new Stage(0, "s0", tasks, Collections.nCopies(tasks, List.of(new Split(0, 0, 1))), List.of(scan), 1));
+        return new StagePlan(
+                List.of(new Source(spec, List.of(), List.of(file), Pinning.NONE)), all, plan.edges(), plan.rounds(), List.of());
     }
 
     @Override

@@ -44,6 +44,7 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
     static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     final List<WorkerNode> workers = new ArrayList<>();
+    String input = "in";
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final Map<String, CompletableFuture<Finish>> runs = new ConcurrentHashMap<>();
     private final Transport transport;
@@ -122,7 +123,7 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
         String id = "run" + runs.size();
         var finish = new CompletableFuture<Finish>();
         runs.put(id, finish);
-        var request = new RunRequest(plan, new RunSettings(id, "in", "out", "UTC", new TreeMap<>(), 0), List.of());
+        var request = new RunRequest(plan, new RunSettings(id, input, "out", "UTC", new TreeMap<>(), 0), List.of());
         on(now -> scheduler.start(request, now));
         try {
             return finish.get(limit.toSeconds(), TimeUnit.SECONDS);

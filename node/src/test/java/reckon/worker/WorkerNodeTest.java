@@ -1,5 +1,7 @@
 package reckon.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +75,43 @@ class WorkerNodeTest {
         try (var cluster = new TestCluster(dir, 1, PLENTY, PLENTY, _ -> CHAIN)) {
             assertThat(pipe).doesNotExist();
             assertThat(hashes(cluster.run(CHAIN.plan(Edge.Mode.KEEP)))).isEqualTo(CHAIN.expected());
+        }
+    }
+
+    /** No task goes on until one for each of the two slots has begun early. The first of those fails before its turn. */
+    @Test
+    void tasksOfABucketBeginEarlyAndNeverOutnumberTheSlots() throws Exception {
+        var early = new AtomicInteger();
+        var both = new CompletableFuture<Void>();
+        var computing = new Semaphore(2);
+        var overbooked = new AtomicBoolean();
+        TaskRunner runner = new TaskRunner() {
+            @Override
+            public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+                int count = ports.isEarly() ? early.incrementAndGet() : 0;
+                if (count == 1) {
+                    throw new ReckonException(ReckonException.Kind.TRANSIENT, "no luck");
+                } else if (count == 2) {
+                    both.complete(null);
+                }
+                ports.awaitTurn();
+                overbooked.compareAndSet(false, !computing.tryAcquire());
+                both.join();
+                Computed computed = CHAIN.run(work, stage, task, attempt, ports);
+                computing.release();
+                return computed;
+            }
+
+            @Override
+            public void forget(String runId) {}
+
+            @Override
+            public void close() {}
+        };
+        try (var cluster = new TestCluster(dir, 1, PLENTY, PLENTY, _ -> runner)) {
+            cluster.input = "s3://night";
+            assertThat(hashes(cluster.run(CHAIN.scanning()))).isEqualTo(CHAIN.expected());
+            assertThat(overbooked).isFalse();
         }
     }
 
