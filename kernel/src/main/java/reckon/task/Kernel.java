@@ -33,6 +33,7 @@ public final class Kernel implements AutoCloseable {
     private final MemorySplit memory;
     private final BroadcastCache broadcasts;
     private final FoldRoom folds;
+    private final Loans loans;
     private final Function<RunSettings, Shelf> shelves;
     private final List<Slot> slots = new ArrayList<>();
     private final Deque<Slot> idle = new ConcurrentLinkedDeque<>();
@@ -60,6 +61,7 @@ public final class Kernel implements AutoCloseable {
         this.scratch = scratch;
         this.memory = memory;
         this.folds = new FoldRoom(memory.operatorBytesPerSlot() * slots);
+        this.loans = Loans.of(memory, slots);
         this.broadcasts = new BroadcastCache(memory.broadcastBytes());
         for (int i = 0; i < slots; i++) {
             this.slots.add(new Slot(scratch.resolve("slot-" + i), memory.duckBytesPerSlot()));
@@ -95,17 +97,21 @@ public final class Kernel implements AutoCloseable {
             return taken.getFirst();
         };
         LongConsumer charge = bytes -> {
+            folds.charge(bytes);
             if (bytes > 0) {
                 ports.awaitTurn();
             }
-            folds.charge(bytes);
         };
         try {
             Attempt identity =
                     new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports, () -> shelves.apply(run));
             long operatorBytes = ports.passes() ? laneOperatorBytes : memory.operatorBytesPerSlot();
             var seat = new Seat(slot, ports.passes() ? laneDuckBytes : memory.duckBytesPerSlot(), scratch);
-            return StepRunner.run(identity, seat, new MemoryBudget(operatorBytes, charge), broadcasts);
+            return StepRunner.run(
+                    identity,
+                    seat,
+                    new MemoryBudget(operatorBytes, charge, ports.passes() ? Loans.NONE : loans),
+                    broadcasts);
         } finally {
             taken.forEach(free::addFirst);
         }

@@ -9,21 +9,18 @@ final class MemoryBudget implements AutoCloseable {
     private final long limitBytes;
     private final List<HeldRows> held = new ArrayList<>();
     private final LongConsumer charge;
+    private final Loans loans;
     private long usedBytes;
 
     /** One user's part of the budget. */
     final class Share {
         private long bytes;
 
-        /** Takes what is free. Shrinking always succeeds. */
+        /** Takes what is free, or can be borrowed. Shrinking always succeeds. */
         boolean resize(long newBytes) {
-            if (newBytes > bytes && usedBytes - bytes + newBytes > limitBytes) {
-                return false;
-            }
-            charge.accept(newBytes - bytes);
-            usedBytes += newBytes - bytes;
-            bytes = newBytes;
-            return true;
+            boolean fits = use(usedBytes - bytes + newBytes);
+            bytes = fits ? newBytes : bytes;
+            return fits;
         }
 
         /** Also moves held rows to disk for room, which costs far less than an operator that has to give up. */
@@ -41,9 +38,9 @@ final class MemoryBudget implements AutoCloseable {
             }
         }
 
-        /** The most that it could have now. */
+        /** The most that it could have now without a further loan. */
         long availableBytes() {
-            return limitBytes - usedBytes + bytes;
+            return Math.max(0, limitBytes - usedBytes) + bytes;
         }
 
         long bytes() {
@@ -57,10 +54,28 @@ final class MemoryBudget implements AutoCloseable {
 
     /** @param charge learns of every change in its use */
     MemoryBudget(long limitBytes, LongConsumer charge) {
+        this(limitBytes, charge, Loans.NONE);
+    }
+
+    MemoryBudget(long limitBytes, LongConsumer charge, Loans loans) {
+        this.loans = loans;
         this.charge = charge;
         this.limitBytes = limitBytes;
     }
 
+    private boolean use(long newBytes) {
+        long loanBytes = Math.max(0, newBytes - limitBytes) - Math.max(0, usedBytes - limitBytes);
+        if (loanBytes != 0 && !loans.lend(loanBytes)) {
+            return false;
+        }
+        long moreBytes = newBytes - usedBytes;
+        usedBytes = newBytes;
+        loans.charge(moreBytes);
+        charge.accept(moreBytes);
+        return true;
+    }
+
+    /** Without loans. */
     long limitBytes() {
         return limitBytes;
     }
@@ -84,8 +99,7 @@ final class MemoryBudget implements AutoCloseable {
         try {
             held.forEach(HeldRows::close);
         } finally {
-            charge.accept(-usedBytes);
-            usedBytes = 0;
+            use(0);
         }
     }
 }

@@ -1,17 +1,17 @@
 package reckon.worker;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import reckon.plan.Pinning;
-import reckon.plan.Split;
-import reckon.plan.Format;
-import reckon.plan.SourceSpec;
-import reckon.plan.Source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 import reckon.plan.Edge;
+import reckon.plan.Format;
+import reckon.plan.Pinning;
 import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Split;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
@@ -45,9 +45,15 @@ record PageChain(int stages, int tasks, int pagesPerBlock, int pageBytes) implem
         var spec = new SourceSpec.Files(Format.PARQUET, List.of(), new TreeMap<>());
         var scan = new Stage.Step("s", new Rel.Scan(0, List.of()), List.of());
         List<Stage> all = new ArrayList<>(plan.stages());
-        all.set(0, new Stage(0, "s0", tasks, Collections.nCopies(tasks, List.of(new Split(0, 0, 1))), List.of(scan), 1));
+        all.set(
+                0,
+                new Stage(0, "s0", tasks, Collections.nCopies(tasks, List.of(new Split(0, 0, 1))), List.of(scan), 1));
         return new StagePlan(
-                List.of(new Source(spec, List.of(), List.of(file), Pinning.NONE)), all, plan.edges(), plan.rounds(), List.of());
+                List.of(new Source(spec, List.of(), List.of(file), Pinning.NONE)),
+                all,
+                plan.edges(),
+                plan.rounds(),
+                List.of());
     }
 
     @Override
