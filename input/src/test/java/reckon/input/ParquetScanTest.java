@@ -2,10 +2,15 @@ package reckon.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -99,6 +104,35 @@ class ParquetScanTest extends InputFixture {
                         + " FROM range(5000) t(i)",
                 "a.parquet");
         assertFiltered(input.pin("a.parquet"), 7);
+    }
+
+    /** Pages of some 5 MB, of which one value is longer than the window. */
+    private static final String LARGE_PAGES = """
+            SELECT i AS id, CASE WHEN i % 9 > 0 THEN repeat(md5(i::VARCHAR), if(i = 7000, 20000, i % 20)) END AS gaps,
+                repeat('é', 150) || i AS whole
+            FROM range(16000) t(i)""";
+
+    @Test
+    void readsLargePagesOfZstdAsItUnpacksThem() throws Exception {
+        input.copy(LARGE_PAGES, "a.parquet", "COMPRESSION zstd");
+        Source source = input.assertReadsAsStock("a.parquet");
+        for (int every : new int[] {2, 7000, 9001}) {
+            assertFiltered(source, every);
+        }
+    }
+
+    @Test
+    void aLargePageOfZstdIsRefusedEvenIfItsDamageFollowsTheRowsThatAreRead() throws Exception {
+        input.copy(LARGE_PAGES, "a.parquet", "COMPRESSION zstd");
+        byte[] file = Files.readAllBytes(input.root.resolve("a.parquet"));
+        int footerBytes = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+        int end = file.length - 8 - footerBytes;
+        Arrays.fill(file, end - 3000, end, (byte) 0);
+        input.write("a.parquet", file);
+        Source source = input.pin("a.parquet");
+        assertThatThrownBy(() -> assertFiltered(source, 20_000))
+                .isInstanceOf(ReckonException.class)
+                .hasMessageContainingAll("a.parquet", "in column whole");
     }
 
     private void assertFiltered(Source source, int every) {

@@ -72,7 +72,7 @@ final class ByteValues implements Values {
     private void begin(ByteCursor values, int count) {
         page = values;
         pageIndex = 0;
-        int bytes = values.end - values.position;
+        long bytes = values instanceof ZstdPage moving ? moving.remaining() : values.end - values.position;
         expectedBytesAValue = Math.max(0, Math.round((float) bytes / Math.max(1, count)) - Integer.BYTES);
         surprises = 0;
     }
@@ -104,6 +104,11 @@ final class ByteValues implements Values {
             begin(source.plain(), source.values());
         }
         spellCodes();
+        if (page instanceof ZstdPage moving) {
+            appendMoving(moving, picks);
+            added = spelled;
+            return;
+        }
         if (picks.areDense() && picks.first() == pageIndex) {
             appendNext(picks.count());
             added = spelled;
@@ -120,6 +125,18 @@ final class ByteValues implements Values {
             done = appendFound(picks.rows(), done, picks.to(), starts, first - picks.shift(), length);
         }
         added = spelled;
+    }
+
+    private void appendMoving(ZstdPage moving, Picks picks) {
+        for (int i = picks.from(); i < picks.to(); i++) {
+            for (int wanted = picks.rows()[i] + picks.shift(); pageIndex++ < wanted; ) {
+                moving.copy(moving.nextLength(), null, 0);
+            }
+            int length = moving.nextLength();
+            int used = makeRoom(length);
+            moving.copy(length, data, used);
+            offsets[++spelled] = used + length;
+        }
     }
 
     /** One value is copied while the next one's length is on its way. */
@@ -191,12 +208,18 @@ final class ByteValues implements Values {
     }
 
     private void append(byte[] bytes, int start, int length) {
+        int used = makeRoom(length);
+        Memory.append(bytes, start, data, used, length);
+        offsets[++spelled] = used + length;
+    }
+
+    /** Returns where the next value goes. */
+    private int makeRoom(int length) {
         int used = offsets[spelled];
         if (length > data.length - used - Memory.SHORT_COPY_BYTES) {
             data = Arrays.copyOf(data, Workspace.affordable((long) used + length + used / 2 + Memory.SHORT_COPY_BYTES));
         }
-        Memory.append(bytes, start, data, used, length);
-        offsets[++spelled] = used + length;
+        return used;
     }
 
     @Override

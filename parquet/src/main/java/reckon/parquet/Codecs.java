@@ -17,7 +17,7 @@ final class Codecs {
     private static final int GZIP = 2;
     private static final int BROTLI = 4;
     private static final int LZ4_HADOOP = 5;
-    private static final int ZSTD = 6;
+    static final int ZSTD = 6;
     private static final int LZ4_RAW = 7;
 
     static {

@@ -112,14 +112,27 @@ public final class ColumnReader {
         return Optional.of(new PassingCodes(words, dictionarySize, filter));
     }
 
+    /** At the row group's end. A page that was read only in part may still prove damaged. */
+    public void finish() {
+        var _ = naming(() -> {
+            releaseBefore(groupRows);
+            return this;
+        });
+    }
+
     /** Gives back its buffers. Nothing is read afterwards. */
     public void release() {
+        loaded.removeIf(page -> page.plain() instanceof ZstdPage);
         releaseBefore(groupRows);
     }
 
     private void releaseBefore(long row) {
         while (!loaded.isEmpty() && loaded.getFirst().endRow() <= row) {
-            workspace.giveBack(loaded.removeFirst().buffer());
+            DataPage page = loaded.removeFirst();
+            if (page.plain() instanceof ZstdPage moving) {
+                moving.finish();
+            }
+            workspace.giveBack(page.buffer());
         }
         if (row == groupRows && dictionaryBuffer != null) {
             workspace.giveBack(dictionaryBuffer);
@@ -186,7 +199,10 @@ public final class ColumnReader {
                     throw new MalformedParquetException("the pages have more rows than their row group");
                 }
                 if (passedRows > row) {
-                    loaded.add(DataPage.of(column, startRow, header, pages.body(header, column.width() > 0)));
+                    ByteCursor body = column.stored() == Stored.BYTES
+                            ? pages.texts(header)
+                            : pages.body(header, column.width() > 0);
+                    loaded.add(DataPage.of(column, startRow, header, body));
                     return loaded.getLast();
                 }
             }

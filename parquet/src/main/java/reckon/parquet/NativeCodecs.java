@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 public final class NativeCodecs {
     private static boolean loaded;
     private static Optional<SymbolLookup> deflate = Optional.empty();
+    private static Optional<SymbolLookup> zstd = Optional.empty();
 
     private NativeCodecs() {}
 
@@ -30,6 +31,7 @@ public final class NativeCodecs {
             var _ = ZstdNativeCompressor.isEnabled();
             var _ = Lz4NativeCompressor.isEnabled();
             deflate = libraryOf("deflate");
+            zstd = libraryOf("zstd");
             PathUtils.deleteDirectory(folder);
         } catch (IOException e) {
             LoggerFactory.getLogger(NativeCodecs.class).warn("Cannot use the temporary folder: {}", e.toString());
@@ -40,6 +42,11 @@ public final class NativeCodecs {
     public static synchronized Optional<SymbolLookup> deflate() {
         load();
         return deflate;
+    }
+
+    static synchronized Optional<SymbolLookup> zstd() {
+        load();
+        return zstd;
     }
 
     private static Optional<SymbolLookup> libraryOf(String name) {

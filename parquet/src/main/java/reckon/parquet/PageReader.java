@@ -4,6 +4,7 @@ import static reckon.parquet.RandomAccess.PIECE_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32;
 
 /** Walks the pages of one column chunk. A page whose body is not asked for is neither read nor decompressed. */
@@ -85,8 +86,12 @@ final class PageReader {
     }
 
     private byte[] stored(PageHeader header) {
+        return stored(header, workspace::stored);
+    }
+
+    private byte[] stored(PageHeader header, IntFunction<byte[]> buffers) {
         int withNextHeader = header.storedBytes + (int) Math.min(HEADER_BYTES, end - next);
-        byte[] stored = workspace.stored(withNextHeader);
+        byte[] stored = buffers.apply(withNextHeader);
         file.read(next - header.storedBytes, ByteBuffer.wrap(stored, 0, withNextHeader));
         ahead = Arrays.copyOfRange(stored, header.storedBytes, withNextHeader);
         if (header.hasChecksum) {
@@ -112,6 +117,13 @@ final class PageReader {
             Codecs.decompress(pageCodec, values, page, levelBytes, header.plainBytes - levelBytes, numbers);
         }
         return new ByteCursor(page, header.repetitionBytes, header.plainBytes);
+    }
+
+    /** As {@link #body}, for a data page of texts. It may be a {@link ZstdPage}. */
+    ByteCursor texts(PageHeader header) {
+        return codec == Codecs.ZSTD && ZstdPage.suits(header)
+                ? new ZstdPage(header, stored(header, workspace::borrow), workspace)
+                : body(header, false);
     }
 
     /** A large page of Snappy is decoded as it is read. */

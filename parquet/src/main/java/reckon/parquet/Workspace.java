@@ -13,7 +13,8 @@ import reckon.plan.ReckonException;
  */
 public final class Workspace {
     private static final int MAX_IDLE_PAGES = 64;
-    private static final int MAX_KEPT_BYTES = 16 << 20;
+    private static final long MAX_KEPT_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 80);
     private static final long MAX_BUFFER_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 3, 1 << 30);
     /** A task reads only a few row groups, so new buffers for each would be a noticeable part of its work. */
     private static final BlockingDeque<Workspace> KEPT = new LinkedBlockingDeque<>(64);

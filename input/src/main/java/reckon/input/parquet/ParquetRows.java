@@ -19,9 +19,9 @@ import reckon.plan.Lists;
 /** Rows that our own Parquet reader decodes, while the store fetches the next row group. */
 public final class ParquetRows implements FileRows {
     /** Narrower rows fill whole windows, which is faster. */
-    private static final long WIDE_ROW_BYTES = 200;
+    private static final long WIDE_ROW_BYTES = 128;
     /** A batch is copied a few times on its way out of a task, and the smallest heap has under 100 MB. */
-    private static final long WIDE_WINDOW_BYTES = 2 << 20;
+    private static final long WIDE_WINDOW_BYTES = 1 << 20;
 
     private final OpenFile file;
     private final List<RowGroup> groups = new ArrayList<>();
@@ -79,6 +79,7 @@ public final class ParquetRows implements FileRows {
     @Override
     public int advance(int maxRows) {
         while (endRow == groupRows) {
+            readers.forEach(ColumnReader::finish);
             if (nextGroup == groups.size()) {
                 return 0;
             }
