@@ -12,7 +12,7 @@ import reckon.columns.ByteOutput;
 import reckon.parquet.HeaderChecksums;
 import reckon.parquet.NativeCodecs;
 
-/** The pages of one column of one row group: a dictionary, if it has one, and then all of its values. */
+/** The pages of one column of one row group: a dictionary, if it has one, and then its values. */
 final class ChunkPages {
     private static final int DATA_PAGE = 0;
     private static final int DICTIONARY_PAGE = 2;
@@ -60,13 +60,14 @@ final class ChunkPages {
         data.clear();
         wordCount = 0;
         hasShortRepeats = false;
-    }
-
-    /** Returns the pages as they go into the file. */
-    ByteOutput compress(int rows, int encoding) {
         stored.clear();
         headerChecksums.clear();
         plainBytes = 0;
+        dictionaryBytes = 0;
+    }
+
+    /** Makes a page of the data, which is then empty. A chunk with a dictionary has only one. */
+    void compress(int rows, int encoding) {
         if (wordCount > 0) {
             store(
                     words,
@@ -74,8 +75,8 @@ final class ChunkPages {
                     DICTIONARY_PAGE,
                     header -> header.struct(
                             7, dictionary -> dictionary.int32(1, wordCount).int32(2, Encodings.PLAIN)));
+            dictionaryBytes = stored.size();
         }
-        dictionaryBytes = stored.size();
         store(
                 data,
                 hasShortRepeats ? thorough : quick,
@@ -86,6 +87,11 @@ final class ChunkPages {
                                 .int32(2, encoding)
                                 .int32(3, Encodings.RLE)
                                 .int32(4, Encodings.RLE)));
+        data.clear();
+    }
+
+    /** The pages as they go into the file. */
+    ByteOutput stored() {
         return stored;
     }
 

@@ -40,10 +40,11 @@ final class ChunkWriter {
                 : IntStream.range(0, rows).filter(row -> !nulls[row]).toArray();
         int count = present == null ? rows : present.length;
         pages.clear();
-        writeLevels(nulls, rows, pages.data);
+        writeLevels(nulls, 0, rows, pages.data);
         int encoding = count == 0
                 ? Encodings.PLAIN
                 : writeValues(present == null ? vector : Vectors.gather(vector, present, count), count, pages);
+        pages.compress(rows, encoding);
         return store(rows, count, encoding, pages, out, offset);
     }
 
@@ -51,15 +52,20 @@ final class ChunkWriter {
     Chunk write(TextRefs texts, int rows, ChunkPages pages, OutputStream out, long offset) throws IOException {
         int[] present = LongTexts.present(texts, rows);
         pages.clear();
-        writeLevels(texts.nulls(), rows, pages.data);
-        LongTexts.write(texts, present, pages.data);
+        for (int from = 0; from < rows; ) {
+            int to = LongTexts.endOfPage(texts, from, rows);
+            writeLevels(texts.nulls(), from, to, pages.data);
+            LongTexts.write(texts, from, to, pages.data);
+            pages.compress(to - from, Encodings.PLAIN);
+            from = to;
+        }
         range = rangeOf(LongTexts.extremes(texts, present), 2);
         return store(rows, present.length, Encodings.PLAIN, pages, out, offset);
     }
 
     private Chunk store(int rows, int count, int encoding, ChunkPages pages, OutputStream out, long offset)
             throws IOException {
-        ByteOutput stored = pages.compress(rows, encoding);
+        ByteOutput stored = pages.stored();
         out.write(stored.array(), 0, stored.size());
         return new Chunk(
                 name,
@@ -75,13 +81,13 @@ final class ChunkWriter {
                 pages.headerChecksums());
     }
 
-    private static void writeLevels(boolean @Nullable [] nulls, int rows, ByteOutput page) {
+    private static void writeLevels(boolean @Nullable [] nulls, int from, int to, ByteOutput page) {
         ByteOutput levels = new ByteOutput();
         if (nulls == null) {
-            Encodings.repeat(1, rows, 1, levels);
+            Encodings.repeat(1, to - from, 1, levels);
         } else {
             Encodings.runs(
-                    IntStream.range(0, rows).map(row -> nulls[row] ? 0 : 1).toArray(), 1, levels);
+                    IntStream.range(from, to).map(row -> nulls[row] ? 0 : 1).toArray(), 1, levels);
         }
         page.fixed(levels.size(), Integer.BYTES).append(levels.array(), 0, levels.size());
     }

@@ -63,8 +63,8 @@ final class IntegerEncoder {
                 continue;
             }
             int encoding = each == Form.DICTIONARY ? Encodings.RLE_DICTIONARY : encode(each, sample, pages);
-            double storedBytes =
-                    (double) pages.compress(sample.count(), encoding).size() / sample.count();
+            pages.compress(sample.count(), encoding);
+            double storedBytes = (double) pages.stored().size() / sample.count();
             if (storedBytes < leastBytes * (1 - LEAST_SAVING)) {
                 smallest = each;
                 leastBytes = storedBytes;

@@ -13,6 +13,9 @@ import reckon.columns.WordTable;
 final class LongTexts {
     private static final int LEAST_ROWS = 1024;
 
+    /** A page is compressed while it is in the cache, and zstd's quick level looks no further back anyway. */
+    private static final int PAGE_BYTES = 1 << 19;
+
     /** Among the rows that are tried, a column that deserves a dictionary has about so many repeats, or more. */
     private static final int EXPECTED_REPEATS = 32;
 
@@ -45,15 +48,22 @@ final class LongTexts {
         return count == rows ? present : Arrays.copyOf(present, count);
     }
 
-    /** As {@link Encodings#strings}. */
-    static void write(TextRefs texts, int[] rows, ByteOutput out) {
-        long bytes = Long.BYTES;
-        for (int row : rows) {
-            bytes += Integer.BYTES + texts.length(row);
+    static int endOfPage(TextRefs texts, int from, int rows) {
+        int to = from;
+        for (long bytes = 0; to < rows && bytes < PAGE_BYTES; to++) {
+            bytes += Integer.BYTES + texts.length(to);
         }
-        out.expect(bytes);
-        for (int row : rows) {
-            out.fixed(texts.length(row), Integer.BYTES).append(texts.array(row), texts.start(row), texts.length(row));
+        return to;
+    }
+
+    /** As {@link Encodings#strings}. */
+    static void write(TextRefs texts, int from, int to, ByteOutput out) {
+        boolean[] nulls = texts.nulls();
+        for (int row = from; row < to; row++) {
+            if (nulls == null || !nulls[row]) {
+                out.fixed(texts.length(row), Integer.BYTES)
+                        .append(texts.array(row), texts.start(row), texts.length(row));
+            }
         }
     }
 
