@@ -166,6 +166,9 @@ final class PageReader extends PageInput {
     }
 
     int readRows() {
+        if (page[at] == Pages.MOVED) {
+            at = (int) Memory.getLong(page, at + 1);
+        }
         int version = readCount();
         if (version != Pages.VERSION) {
             throw new IllegalArgumentException("A page has version " + version + ", not " + Pages.VERSION);

@@ -6,6 +6,7 @@ import java.util.Iterator;
  * The form in which rows cross the wire. A page describes itself, and has no checksum: the exchange adds one.
  *
  * <pre>
+ * array   = [MOVED, where the page starts, anything], page
  * page    = version, rows, columns, the size of each..., vector..., [planes]
  * vector  = form (with a flag for NULLs), [NULL bitmap], content
  *         | form (with a flag for a plane), field, [words, strings]
@@ -21,6 +22,12 @@ import java.util.Iterator;
  */
 public final class Pages {
     static final int VERSION = 3;
+
+    /** In place of the version, where a page lies at the end of a longer array. */
+    static final int MOVED = 0;
+
+    /** Ahead of such a page. */
+    public static final int MOVED_BYTES = 1 + Long.BYTES;
 
     static final int LONGS = 0;
     static final int WIDES = 1;
@@ -60,6 +67,17 @@ public final class Pages {
     /** The columns at these positions, in {@link Deferred} batches. Small pages are joined until they have so many rows. */
     public static BatchStream decode(Iterator<byte[]> pages, int[] positions, int minimumRows) {
         return () -> PageRun.next(pages, positions, minimumRows);
+    }
+
+    /**
+     * Makes an array stand for the page that is then put into its last bytes, and returns where those start.
+     *
+     * @param array has {@link #MOVED_BYTES} more than the page, at least
+     */
+    public static int placeAtEnd(byte[] array, int pageBytes) {
+        array[0] = MOVED;
+        Memory.putLong(array, 1, (long) array.length - pageBytes);
+        return array.length - pageBytes;
     }
 
     public static Batch decode(byte[] page) {

@@ -23,6 +23,7 @@ public final class Router {
     /** Numbers shrink to a quarter in a page and long texts do not, so a byte of those counts for so many more. */
     private static final int TEXT_WEIGHT = 3;
 
+    private static final int LEAST_ORDERED_ROWS = 256;
     private static final int MANY_PARTITIONS = 128;
     private static final int LARGE_PAGE_ROWS = 512;
 
@@ -36,6 +37,7 @@ public final class Router {
     private final Canonical wholeRows;
     private final BatchBuffer buffer = new BatchBuffer();
     private final List<int[]> partitions = new ArrayList<>();
+    private final Loan loan = new Loan();
     private long rows;
     private long bytes;
     private long digest;
@@ -63,23 +65,59 @@ public final class Router {
             return;
         }
         rows += batch.rows();
+        boolean isWide = scatters && hasLongTexts(batch);
         if (buffer.rows() == 0) {
-            digestsLate = batch.vectors() instanceof Deferred;
+            digestsLate = batch.vectors() instanceof Deferred && !isWide;
         }
+        Batch held = batch;
         try (Scratch scratch = Scratch.open()) {
             Batch view = scratch.view(batch);
-            digest += digestsLate ? 0 : Hashes.digest(wholeRows.of(view));
             if (scatters) {
                 Batch key = keys.of(view);
                 partitions.add(edge.routing() instanceof Routing.Direct ? named(key) : hashed(key, scratch));
             }
+            if (isWide) {
+                held = byPartition(batch, scratch);
+                view = held;
+            }
+            digest += digestsLate ? 0 : Hashes.digest(wholeRows.of(view));
         }
-        buffer.add(batch);
+        buffer.add(held);
         long heldBytes = buffer.bytes() + (long) Scatter.BYTES_PER_ROW * buffer.rows();
         if (heldBytes >= budgetBytes
                 || heldBytes + (scatters ? TEXT_WEIGHT * buffer.longTextBytes() : 0) >= flushBytes) {
             flush();
         }
+    }
+
+    private static boolean hasLongTexts(Batch batch) {
+        return IntStream.range(0, batch.vectors().size()).anyMatch(column -> isLongText(batch, column));
+    }
+
+    private static boolean isLongText(Batch batch, int column) {
+        return batch.rows() >= LEAST_ORDERED_ROWS && TextRefs.pay(Deferred.plainTextBytes(batch, column), batch.rows());
+    }
+
+    /**
+     * Orders the last batch and its partitions while its texts are in the cache. A page then copies them in a few runs, and
+     * they wait in lent arrays.
+     */
+    private Batch byPartition(Batch batch, Scratch scratch) {
+        int count = batch.rows();
+        int[] own = partitions.removeLast();
+        int[] order = new Scatter(List.of(own), count, edge.partitions(), scratch).sources(scratch);
+        partitions.add(Vectors.gather(own, order, count, new int[count]));
+        List<Vector> vectors = new ArrayList<>();
+        for (int column = 0; column < batch.vectors().size(); column++) {
+            if (isLongText(batch, column)) {
+                var texts = new TextRefs(count);
+                Deferred.refer(batch, column, texts);
+                vectors.add(texts.gather(order, 0, count, loan::bytes));
+            } else {
+                vectors.add(Vectors.gather(scratch.read(batch, column), order, count));
+            }
+        }
+        return new Batch(count, vectors);
     }
 
     public TaskReport.Sent finish() {
@@ -93,7 +131,8 @@ public final class Router {
             return;
         }
         int pageRows = Math.clamp((long) PAGE_BYTES * count / Math.max(1, buffer.bytes()), 1, count);
-        try (Scratch scratch = Scratch.open()) {
+        try (loan;
+                Scratch scratch = Scratch.open()) {
             Scatter order = scatters ? new Scatter(partitions, count, edge.partitions(), scratch) : null;
             partitions.clear();
             int[] starts = order == null ? new int[] {0, count} : order.starts();

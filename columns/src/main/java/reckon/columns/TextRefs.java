@@ -1,6 +1,7 @@
 package reckon.columns;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Longs;
@@ -75,13 +76,17 @@ public final class TextRefs {
 
     /** @param order the rows to take, or null for all in their own order */
     public Bytes gather(int @Nullable [] order, int from, int count) {
+        return gather(order, from, count, byte[]::new);
+    }
+
+    Bytes gather(int @Nullable [] order, int from, int count, IntFunction<byte[]> arrays) {
         int[] offsets = new int[count + 1];
         long end = 0;
         for (int i = 0; i < count; i++) {
             end += length(rowAt(order, from + i));
             offsets[i + 1] = (int) end;
         }
-        byte[] data = new byte[Vectors.arrayLength(end)];
+        byte[] data = arrays.apply(Vectors.arrayLength(end));
         var _ = copy(order, from, count, data, 0);
         return new Bytes(data, offsets, nulls(order, from, count));
     }
@@ -94,15 +99,27 @@ public final class TextRefs {
     /** One text after another. Returns where the last ends. */
     int copy(int @Nullable [] order, int from, int count, byte[] target, int start) {
         int at = start;
-        for (int i = from; i < from + count; i++) {
-            if (order != null && (i - from) % PREFETCHED_ROWS == 0) {
-                prefetch(order, i, Math.min(from + count, i + PREFETCHED_ROWS));
+        for (int i = from; i < from + count; ) {
+            int end = Math.min(from + count, i + PREFETCHED_ROWS);
+            if (order != null) {
+                prefetch(order, i, end);
             }
-            int row = rowAt(order, i);
-            System.arraycopy(array(row), start(row), target, at, length(row));
-            at += length(row);
+            while (i < end) {
+                int first = rowAt(order, i++);
+                int length = length(first);
+                for (; i < end && isAt(rowAt(order, i), first, length); i++) {
+                    length += length(rowAt(order, i));
+                }
+                System.arraycopy(array(first), start(first), target, at, length);
+                at += length;
+            }
         }
         return at;
+    }
+
+    /** Whether a row's text begins so many bytes behind the start of another's. */
+    private boolean isAt(int row, int other, int distance) {
+        return start(row) == start(other) + distance && refs[INTS_A_ROW * row] == refs[INTS_A_ROW * other];
     }
 
     /** A loop that also copies would wait for one text after another to come from memory. */

@@ -17,6 +17,8 @@ import reckon.operators.SieveBits;
 import reckon.operators.Window;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.Fold;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.TopRanks;
@@ -163,7 +165,14 @@ final class Operators {
 
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {
         int[] positions = Batches.positions(wanted, receive.columns());
-        return Folded.rowsOf(attempt.ports().receive(receive.edge()), positions);
+        // Pages that only pass through die young, which costs nothing.
+        boolean isHeld = Fold.of(attempt.stage()).stream()
+                .filter(fold -> fold.operator() instanceof Rel.Dedup || fold.operator() instanceof Rel.Window)
+                .anyMatch(fold -> fold.feeds().stream().anyMatch(feed -> feed.edge() == receive.edge()));
+        // What is built from a broadcast may serve later tasks.
+        boolean isShared = attempt.plan().edges().get(receive.edge()).routing() instanceof Edge.Routing.Broadcast;
+        return Folded.rowsOf(
+                attempt.ports().receive(receive.edge()), positions, isHeld && !isShared ? task.loan()::bytes : byte[]::new);
     }
 
     private BatchStream read(Rel.Read read, List<Column> wanted) {

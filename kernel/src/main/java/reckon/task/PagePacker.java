@@ -5,6 +5,9 @@ import io.airlift.compress.v3.lz4.Lz4Compressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.function.IntFunction;
+import reckon.columns.Pages;
 import reckon.columns.Scratch;
 import reckon.parquet.NativeCodecs;
 
@@ -47,15 +50,31 @@ public final class PagePacker {
         }
     }
 
-    /** Any page as it was before {@link #pack}. */
-    public static byte[] unpack(byte[] stored) {
+    static Iterator<byte[]> unpack(Iterator<byte[]> stored, IntFunction<byte[]> arrays) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return stored.hasNext();
+            }
+
+            @Override
+            public byte[] next() {
+                return unpack(stored.next(), arrays);
+            }
+        };
+    }
+
+    /** Any page, as {@link Pages} can read it. The arrays may be longer than was asked. */
+    static byte[] unpack(byte[] stored, IntFunction<byte[]> arrays) {
         ByteBuffer head = ByteBuffer.wrap(stored);
         if (stored.length < HEAD_BYTES || head.getInt() != MARK) {
             return stored;
         }
-        byte[] page = new byte[head.getInt()];
+        int length = head.getInt();
+        byte[] array = arrays.apply(Pages.MOVED_BYTES + length);
+        int start = Pages.placeAtEnd(array, length);
         var _ = Lz4Decompressor.create()
-                .decompress(stored, HEAD_BYTES, stored.length - HEAD_BYTES, page, 0, page.length);
-        return page;
+                .decompress(stored, HEAD_BYTES, stored.length - HEAD_BYTES, array, start, length);
+        return array;
     }
 }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
+import reckon.columns.Loan;
 import reckon.operators.Numbering;
 import reckon.plan.Fold;
 import reckon.plan.Rel;
@@ -27,6 +28,7 @@ final class Task implements AutoCloseable {
     private final List<TaskScan> scans = new ArrayList<>();
     private final List<Numbering> numberings = new ArrayList<>();
     private @Nullable Slot slot;
+    private final Loan loan = new Loan();
     private @Nullable String failedStep;
 
     Task(Attempt attempt, Seat seat, MemoryBudget budget, BroadcastCache broadcasts) {
@@ -63,6 +65,11 @@ final class Task implements AutoCloseable {
 
     MemoryBudget budget() {
         return budget;
+    }
+
+    /** For bytes that nothing keeps beyond the task. */
+    Loan loan() {
+        return loan;
     }
 
     JoinRoom joinRoom() {
@@ -172,6 +179,7 @@ final class Task implements AutoCloseable {
             scans.forEach(TaskScan::close);
         } finally {
             takenSlot().ifPresent(Slot::end);
+            loan.close();
         }
     }
 }

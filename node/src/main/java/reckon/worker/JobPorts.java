@@ -27,7 +27,7 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
     @Override
     public Iterator<byte[]> receive(int edge) {
         turn.await();
-        return store.unpacked(job.pages(edge));
+        return store.reading(job.pages(edge));
     }
 
     @Override
@@ -38,7 +38,7 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
         Map<Integer, Ahead> ahead = new TreeMap<>();
         job.folded()
                 .forEach((fold, state) ->
-                        ahead.put(fold, new Ahead(state, edge -> store.unpacked(job.unfolded(fold, edge)))));
+                        ahead.put(fold, new Ahead(state, edge -> store.reading(job.unfolded(fold, edge)))));
         return ahead;
     }
 

@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
 import reckon.plan.ReckonException;
-import reckon.task.PagePacker;
 
 /**
  * Holds pages in memory within a budget, and the rest on disk. Nobody ever waits for room: a page that does not fit is
@@ -122,10 +122,21 @@ final class PageStore {
         }
     }
 
-    /** For a page that would only push others out of memory. */
+    /**
+     * For a page that would only push others out of memory. As many bytes of cold pages follow it: they save little beside so
+     * large an edge, and the heap that they fill would be collected in full again and again.
+     */
     Page putOnDisk(String group, byte[] bytes) {
         var page = new StoredPage(group, bytes);
         try {
+            for (int left = page.size; left > 0; ) {
+                StoredPage oldest = takeCold();
+                if (oldest == null) {
+                    break;
+                }
+                spill(oldest);
+                left -= oldest.size;
+            }
             SpillFiles.Extent extent = files.write(group, bytes);
             synchronized (this) {
                 page.extent = extent;
@@ -137,9 +148,9 @@ final class PageStore {
         }
     }
 
-    /** The pages as their producers' tasks made them. Each is read when it is asked for. */
-    Iterator<byte[]> unpacked(List<Page> pages) {
-        return pages.stream().map(this::read).map(PagePacker::unpack).iterator();
+    /** Each page is read when it is asked for. */
+    Iterator<byte[]> reading(List<Page> pages) {
+        return pages.stream().map(this::read).iterator();
     }
 
     long budgetBytes() {
@@ -188,7 +199,11 @@ final class PageStore {
         if (heldBytes <= budgetBytes || newcomer.bytes == null) {
             return null;
         }
-        return cold.isCold() ? cold.newer.leaveRing() : newcomer;
+        return Objects.requireNonNullElse(takeCold(), newcomer);
+    }
+
+    private synchronized @Nullable StoredPage takeCold() {
+        return cold.isCold() ? cold.newer.leaveRing() : null;
     }
 
     private void spill(StoredPage page) throws IOException {
