@@ -46,6 +46,7 @@ class Timing:
     seconds: float
     usage: Usage
     rows: str  # a glob of Parquet files
+    key: str = ""
 
 
 def connect(scratch: Path, memory: str = "8GB") -> duckdb.DuckDBPyConnection:
@@ -113,30 +114,31 @@ class Cluster:
             raise ChildProcessError((done.stderr or done.stdout).strip())
         return done.stdout
 
-    def run(self, case: Case, scratch: Path, timeout: int) -> Timing:
+    def run(self, case: Case, scratch: Path, timeout: int, *more: str) -> Timing:
         key = f"{case.name.replace('/', '-')}-{time.time_ns()}"
         # A series of its own gives each run the numbers from 1.
         query = case.query.replace("next_number('", f"next_number('{key}")
         file = scratch / "pipeline.sql"
         file.write_text(f"{case.views}CREATE TABLE {case.table} AS {query};\n", encoding="utf-8")
         shutil.rmtree(self.folder / "warehouse.work", ignore_errors=True)  # or it would be reused
-        options = ["--key", key, "--deadline", f"{timeout}s", "--json", "--again"]
+        options = ["--key", key, "--deadline", f"{timeout}s", "--json", "--again", *more]
         with watched(processes_naming(self.folder), "/scratch/") as usage:
             status = json.loads(
                 self.call("run", file, "--input", case.data, "--cluster", self.folder, *options)
             )
         table = Path(status["output"]) / case.table
         usage.written_bytes -= sum(part.stat().st_size for part in table.glob("*.parquet"))
-        return Timing(status["seconds"], usage, f"{table}/*.parquet")
+        return Timing(status["seconds"], usage, f"{table}/*.parquet", key)
 
 
 @contextmanager
-def started(launcher: Path, running: Path | None, memory: str, scratch: Path) -> Iterator[Cluster]:
+def started(
+    launcher: Path, running: Path | None, size: list[str], scratch: Path
+) -> Iterator[Cluster]:
     if running:
         yield Cluster(launcher, running.resolve())
         return
     cluster = Cluster(launcher, scratch / "cluster")
-    size = ["--workers", str(max(1, CORES // 2)), "--slots", "2", "--worker-memory", memory]
     try:
         cluster.call("cluster", "start", "--dir", cluster.folder, *size)
         yield cluster
@@ -144,8 +146,17 @@ def started(launcher: Path, running: Path | None, memory: str, scratch: Path) ->
         cluster.call("cluster", "stop", "--dir", cluster.folder)
 
 
+def digest(rows: str, scratch: Path) -> object:
+    """Equal for equal rows in any order, which need not be sorted for that."""
+    with connect(scratch) as database:
+        found = database.execute("SELECT count(*), sum(hash(t)) FROM read_parquet(?) t", [rows])
+        return found.fetchall()
+
+
 def difference(expected: str, actual: str, scratch: Path) -> str | None:
     """The first pair of rows that differ, with both sides in order."""
+    if digest(expected, scratch) == digest(actual, scratch):
+        return None
     with connect(scratch) as database:
         sides = [database.read_parquet(files) for files in (expected, actual)]
         if sides[0].shape != sides[1].shape:
@@ -232,7 +243,9 @@ def main() -> None:
         if args.passes == 0:
             return
         print("Seconds of each pass (median CPU seconds). Target: 1.25 times DuckDB plus 0.3 s.")
-        with started(args.launcher.resolve(), args.cluster, args.worker_memory, scratch) as cluster:
+        workers = str(max(1, CORES // 2))
+        size = ["--workers", workers, "--slots", "2", "--worker-memory", args.worker_memory]
+        with started(args.launcher.resolve(), args.cluster, size, scratch) as cluster:
             right = [measure(case, cluster, args, scratch) for case in cases]
         sys.exit(0 if all(right) else 1)
     finally:

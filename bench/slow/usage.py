@@ -56,18 +56,31 @@ def watched(processes: list[Path], scratch: str) -> Iterator[Usage]:
         each for each in processes if b"\0coordinator\0" not in (each / "cmdline").read_bytes()
     ]
 
-    def count(sign: int) -> None:
-        usage.cpu_seconds += sign * sum(map(cpu_seconds, processes))
-        usage.written_bytes += sign * sum(figure(each / "io", "write_bytes") for each in workers)
+    def spent(process: Path) -> Usage:
+        if process not in workers:
+            return Usage(cpu_seconds(process))
+        return Usage(
+            cpu_seconds(process),
+            figure(process / "io", "write_bytes"),
+            open_bytes(process, scratch),
+            figure(process / "status", "VmHWM") * 1024,
+        )
+
+    def note() -> None:
+        for process in processes:
+            with suppress(OSError, StopIteration):  # one that has ended keeps its last figures
+                last[process] = spent(process)
+        held = sum(each.peak_scratch_bytes for each in last.values())
+        usage.peak_scratch_bytes = max(usage.peak_scratch_bytes, held)
 
     def look() -> None:
         while not done.wait(LOOK_SECONDS):
-            held = sum(open_bytes(each, scratch) for each in workers)
-            usage.peak_scratch_bytes = max(usage.peak_scratch_bytes, held)
+            note()
 
     for worker in workers:
         (worker / "clear_refs").write_text("5", encoding="utf-8")  # starts its peak of memory anew
-    count(-1)
+    first = {process: spent(process) for process in processes}
+    last = dict(first)
     looker = threading.Thread(target=look)
     looker.start()
     try:
@@ -75,5 +88,8 @@ def watched(processes: list[Path], scratch: str) -> Iterator[Usage]:
     finally:
         done.set()
         looker.join()
-    count(1)
-    usage.peak_memory_bytes = sum(figure(each / "status", "VmHWM") * 1024 for each in workers)
+    note()
+    for process in processes:
+        usage.cpu_seconds += last[process].cpu_seconds - first[process].cpu_seconds
+        usage.written_bytes += last[process].written_bytes - first[process].written_bytes
+        usage.peak_memory_bytes += last[process].peak_memory_bytes
