@@ -4,7 +4,6 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Longs;
@@ -54,15 +53,10 @@ public final class BatchBuffer {
 
     /** Empties the buffer, which must have rows, into one batch. */
     public Batch take() {
-        return take(byte[]::new);
-    }
-
-    /** @param arrays for long texts */
-    public Batch take(IntFunction<byte[]> arrays) {
         Vector[] vectors = new Vector[columns()];
         for (int i = 0; i < vectors.length; i++) {
             vectors[i] = batches.size() > 1 && longTextBytes(i) > 0
-                    ? texts(i).gather(null, 0, rows, arrays)
+                    ? texts(i).gather(null, 0, rows)
                     : column(i, Scratch.NONE);
             drop(i);
         }

@@ -1,6 +1,7 @@
 package reckon.columns;
 
 import java.util.Iterator;
+import java.util.function.IntFunction;
 
 /**
  * The form in which rows cross the wire. A page describes itself, and has no checksum: the exchange adds one.
@@ -25,9 +26,6 @@ public final class Pages {
 
     /** In place of the version, where a page lies at the end of a longer array. */
     static final int MOVED = 0;
-
-    /** Ahead of such a page. */
-    public static final int MOVED_BYTES = 1 + Long.BYTES;
 
     static final int LONGS = 0;
     static final int WIDES = 1;
@@ -69,15 +67,12 @@ public final class Pages {
         return () -> PageRun.next(pages, positions, minimumRows);
     }
 
-    /**
-     * Makes an array stand for the page that is then put into its last bytes, and returns where those start.
-     *
-     * @param array has {@link #MOVED_BYTES} more than the page, at least
-     */
-    public static int placeAtEnd(byte[] array, int pageBytes) {
+    /** An array that stands for the page which is then put into its last bytes. Those given may be longer than was asked. */
+    public static byte[] arrayFor(int pageBytes, IntFunction<byte[]> arrays) {
+        byte[] array = arrays.apply(1 + Long.BYTES + pageBytes);
         array[0] = MOVED;
         Memory.putLong(array, 1, (long) array.length - pageBytes);
-        return array.length - pageBytes;
+        return array;
     }
 
     public static Batch decode(byte[] page) {

@@ -31,8 +31,8 @@ class LoanTest {
     @Test
     void aPageIsReadFromTheEndOfALongerArray() {
         byte[] page = Pages.encode(new Batch(3, List.of(new Vector.Longs(new long[] {5, -1, 700}, null))));
-        byte[] array = new byte[page.length + 100];
-        System.arraycopy(page, 0, array, Pages.placeAtEnd(array, page.length), page.length);
+        byte[] array = Pages.arrayFor(page.length, length -> new byte[length + 100]);
+        System.arraycopy(page, 0, array, array.length - page.length, page.length);
         assertThat(((Vector.Longs) Pages.decode(array).vector(0)).values()).startsWith(5, -1, 700);
     }
 }

@@ -131,13 +131,12 @@ sealed interface Folded {
         for (Fold.Feed feed : fold.feeds()) {
             int[] positions =
                     feed.positions().stream().mapToInt(Integer::intValue).toArray();
-            feeds.add(() -> rowsOf(pages.apply(feed.edge()), positions, byte[]::new));
+            feeds.add(() -> rowsOf(pages.apply(feed.edge()), positions));
         }
         return Streams.concatenate(feeds);
     }
 
-    /** @param arrays for the pages that have to be unpacked */
-    static BatchStream rowsOf(Iterator<byte[]> pages, int[] positions, IntFunction<byte[]> arrays) {
-        return Pages.decode(PagePacker.unpack(pages, arrays), positions, BATCH_ROWS);
+    static BatchStream rowsOf(Iterator<byte[]> pages, int[] positions) {
+        return Pages.decode(pages, positions, BATCH_ROWS);
     }
 }

@@ -231,7 +231,7 @@ final class HeldRows implements AutoCloseable {
     private Batch load(Page part) {
         byte[] page = readAt(part.offset(), part.length());
         requireSound(page, page.length, part.checksum());
-        return Pages.decode(PagePacker.unpack(page, byte[]::new));
+        return Pages.decode(PagePacker.unpack(page));
     }
 
     private byte[] readAt(long offset, int length) {

@@ -172,7 +172,10 @@ final class Operators {
         // What is built from a broadcast may serve later tasks.
         boolean isShared = attempt.plan().edges().get(receive.edge()).routing() instanceof Edge.Routing.Broadcast;
         return Folded.rowsOf(
-                attempt.ports().receive(receive.edge()), positions, isHeld && !isShared ? task.loan()::bytes : byte[]::new);
+                isHeld && !isShared
+                        ? attempt.ports().receive(receive.edge(), task.loan()::bytes)
+                        : attempt.ports().receive(receive.edge()),
+                positions);
     }
 
     private BatchStream read(Rel.Read read, List<Column> wanted) {

@@ -5,7 +5,6 @@ import io.airlift.compress.v3.lz4.Lz4Compressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.function.IntFunction;
 import reckon.columns.Pages;
 import reckon.columns.Scratch;
@@ -50,31 +49,25 @@ public final class PagePacker {
         }
     }
 
-    static Iterator<byte[]> unpack(Iterator<byte[]> stored, IntFunction<byte[]> arrays) {
-        return new Iterator<>() {
-            @Override
-            public boolean hasNext() {
-                return stored.hasNext();
-            }
-
-            @Override
-            public byte[] next() {
-                return unpack(stored.next(), arrays);
-            }
-        };
+    /** Any page as it was before {@link #pack}. */
+    public static byte[] unpack(byte[] stored) {
+        return unpackToEnd(stored, byte[]::new);
     }
 
-    /** Any page, as {@link Pages} can read it. The arrays may be longer than was asked. */
-    static byte[] unpack(byte[] stored, IntFunction<byte[]> arrays) {
+    /** The same in one of these arrays, which may be longer than was asked. Only {@link Pages} can read the result. */
+    public static byte[] unpack(byte[] stored, IntFunction<byte[]> arrays) {
+        return unpackToEnd(stored, length -> Pages.arrayFor(length, arrays));
+    }
+
+    private static byte[] unpackToEnd(byte[] stored, IntFunction<byte[]> arrays) {
         ByteBuffer head = ByteBuffer.wrap(stored);
         if (stored.length < HEAD_BYTES || head.getInt() != MARK) {
             return stored;
         }
         int length = head.getInt();
-        byte[] array = arrays.apply(Pages.MOVED_BYTES + length);
-        int start = Pages.placeAtEnd(array, length);
+        byte[] array = arrays.apply(length);
         var _ = Lz4Decompressor.create()
-                .decompress(stored, HEAD_BYTES, stored.length - HEAD_BYTES, array, start, length);
+                .decompress(stored, HEAD_BYTES, stored.length - HEAD_BYTES, array, array.length - length, length);
         return array;
     }
 }

@@ -15,6 +15,7 @@ class PagePackerTest {
     void textShrinksAndComesBack() {
         byte[] packed = new PagePacker().pack(TEXT);
         assertThat(packed.length).isLessThan(TEXT.length / 2);
+        assertThat(PagePacker.unpack(packed)).isEqualTo(TEXT);
         assertThat(PagePacker.unpack(packed, length -> new byte[length + 100])).endsWith(TEXT);
     }
 
@@ -23,7 +24,7 @@ class PagePackerTest {
         byte[] noise = new byte[10_000];
         new Random(1).nextBytes(noise);
         var packer = new PagePacker();
-        assertThat(PagePacker.unpack(packer.pack(noise), byte[]::new)).isSameAs(noise);
+        assertThat(PagePacker.unpack(packer.pack(noise))).isSameAs(noise);
         assertThat(Stream.generate(() -> packer.pack(TEXT)).limit(100).takeWhile(page -> page.length == TEXT.length))
                 .hasSizeBetween(10, 99);
     }

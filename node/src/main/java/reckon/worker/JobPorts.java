@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
 import reckon.plan.TaskPorts;
@@ -27,7 +28,13 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
     @Override
     public Iterator<byte[]> receive(int edge) {
         turn.await();
-        return store.reading(job.pages(edge));
+        return store.unpacked(job.pages(edge));
+    }
+
+    @Override
+    public Iterator<byte[]> receive(int edge, IntFunction<byte[]> arrays) {
+        turn.await();
+        return store.unpacked(job.pages(edge), arrays);
     }
 
     @Override
@@ -38,7 +45,7 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
         Map<Integer, Ahead> ahead = new TreeMap<>();
         job.folded()
                 .forEach((fold, state) ->
-                        ahead.put(fold, new Ahead(state, edge -> store.reading(job.unfolded(fold, edge)))));
+                        ahead.put(fold, new Ahead(state, edge -> store.unpacked(job.unfolded(fold, edge)))));
         return ahead;
     }
 

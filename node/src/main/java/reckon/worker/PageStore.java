@@ -7,11 +7,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
 import reckon.plan.ReckonException;
+import reckon.task.PagePacker;
 
 /**
  * Holds pages in memory within a budget, and the rest on disk. Nobody ever waits for room: a page that does not fit is
@@ -148,9 +150,14 @@ final class PageStore {
         }
     }
 
-    /** Each page is read when it is asked for. */
-    Iterator<byte[]> reading(List<Page> pages) {
-        return pages.stream().map(this::read).iterator();
+    /** The pages as their producers' tasks made them. Each is read when it is asked for. */
+    Iterator<byte[]> unpacked(List<Page> pages) {
+        return pages.stream().map(this::read).map(PagePacker::unpack).iterator();
+    }
+
+    /** As {@link reckon.plan.TaskPorts#receive(int, IntFunction)} gives them. */
+    Iterator<byte[]> unpacked(List<Page> pages, IntFunction<byte[]> arrays) {
+        return pages.stream().map(page -> PagePacker.unpack(read(page), arrays)).iterator();
     }
 
     long budgetBytes() {

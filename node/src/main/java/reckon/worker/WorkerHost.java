@@ -416,7 +416,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private void fold(Fold fold, FoldStep step) {
         ThreadMXBean clock = ManagementFactory.getThreadMXBean();
         long begunNanos = clock.getCurrentThreadCpuTime();
-        Fold.Outcome outcome = runner.fold(fold, step.state(), edge -> store.reading(step.pages(edge)), step.isLast());
+        Fold.Outcome outcome = runner.fold(fold, step.state(), edge -> store.unpacked(step.pages(edge)), step.isLast());
         long millis = Math.round((clock.getCurrentThreadCpuTime() - begunNanos) / 1e6);
         onCore(now -> core.folded(step, outcome, millis, now));
     }

@@ -12,6 +12,11 @@ public interface TaskPorts {
     /** Every page of this task's partition of an edge, in the order of their producers. It can be called again. */
     Iterator<byte[]> receive(int edge);
 
+    /** The same for a reader that holds them. A page may come at the end of one of these arrays, marked as moved there. */
+    default Iterator<byte[]> receive(int edge, IntFunction<byte[]> arrays) {
+        return receive(edge);
+    }
+
     /** @param rest by edge, the pages that are not in the state */
     record Ahead(Fold.State state, IntFunction<Iterator<byte[]>> rest) {}
 
