@@ -121,12 +121,10 @@ public final class Copies {
                 .map(group -> Lists.map(group, AgreedFile::file))
                 .toList();
         List<Fault> faults = new ArrayList<>();
-        for (List<PinnedFile> group : withEqualStarts(groups, START_BYTES, input)) {
-            withEqualStarts(List.of(group), Long.MAX_VALUE, input).stream()
-                    .filter(equal -> counts.test(equal.getFirst()))
-                    .forEach(equal -> faults.addAll(allButTheFirstOf(equal)));
-        }
-        FaultyFiles.refuse(faults);
+        withEqualStarts(withEqualStarts(groups, START_BYTES, input), Long.MAX_VALUE, input).stream()
+.filter(equal -> counts.test(equal.getFirst()))
+.forEach(equal -> faults.addAll(allButTheFirstOf(equal)));
+FaultyFiles.refuse(faults);
     }
 
     private static List<Fault> allButTheFirstOf(List<PinnedFile> equal) {
@@ -175,14 +173,15 @@ public final class Copies {
                         || pair.original().bytes() == pair.copy().bytes())
                 .toList();
         Map<String, Fault> faults = new LinkedHashMap<>();
-        for (Pair pair : alike(startsOf(pairs, _ -> START_BYTES, input), input)) {
+        List<Pair> likely = alike(startsOf(pairs, _ -> START_BYTES, input), input);
+for (Starts both : startsOf(likely, _ -> Long.MAX_VALUE, input)) {
+Pair pair = both.pair();
             if (faults.containsKey(pair.original().path())
                     || faults.containsKey(pair.copy().path())) {
                 continue;
             }
-            List<Starts> whole = startsOf(List.of(pair), _ -> Long.MAX_VALUE, input);
-            if (!alike(whole, input).isEmpty() && counts.test(pair.original()) && counts.test(pair.copy())) {
-                Starts both = whole.getFirst();
+            if (!alike(List.of(both), input).isEmpty() && counts.test(pair.original()) && counts.test(pair.copy())) {
+                
                 boolean equal = both.haveOneLength();
                 String shorter = (both.original().bytes() < both.copy().bytes() ? pair.original() : pair.copy()).path();
                 faults.put(

@@ -41,7 +41,7 @@ final class Dealer<S, A> {
 
     private final class Share {
         final S work;
-        final Set<RemoteSite> asked = new HashSet<>();
+        final List<RemoteSite> asked = new ArrayList<>();
 
         /** The reply with the fewest faults. */
         CompletableFuture<Optional<A>> best = CompletableFuture.completedFuture(Optional.empty());
@@ -51,7 +51,10 @@ final class Dealer<S, A> {
         int running;
         long askedNanos;
 
-        Share(S work) {
+/** The worker that was asked last sends no heartbeats, so it is late whatever its size. */
+boolean isOrphaned;
+
+Share(S work) {
             this.work = work;
         }
 
@@ -123,6 +126,7 @@ final class Dealer<S, A> {
         while (true) {
             if (System.nanoTime() - lookedNanos >= BETWEEN_LOOKS.toNanos()) {
                 welcome(workers.get());
+noteOrphans();
                 lookedNanos = System.nanoTime();
             }
             long waitNanos =
@@ -140,7 +144,12 @@ final class Dealer<S, A> {
         }
     }
 
-    private boolean isAnyAwaited() {
+    private void noteOrphans() {
+Map<RemoteSite, Boolean> heard = new HashMap<>();
+shares.stream().filter(share -> share.isOpen() && share.running > 0).forEach(share -> share.isOrphaned = !heard.computeIfAbsent(share.asked.getLast(), RemoteSite::sendsHeartbeats));
+}
+
+private boolean isAnyAwaited() {
         return shares.stream().anyMatch(share -> share.isOpen() && share.running > 0);
     }
 
@@ -165,7 +174,7 @@ final class Dealer<S, A> {
         for (int index = 0; index < shares.size() && !idle.isEmpty(); index++) {
             Share share = shares.get(index);
             if (share.isOpen() && share.running < MOST_AT_ONCE) {
-                long leftNanos = share.askedNanos + lateNanos * share.running - clockNanos.getAsLong();
+                long leftNanos = share.isOrphaned ? 0 : share.askedNanos + lateNanos * share.running - clockNanos.getAsLong();
                 if (leftNanos <= 0) {
                     start(index, true);
                 }
@@ -187,6 +196,7 @@ final class Dealer<S, A> {
                     idle.remove(worker);
                     share.asked.add(worker);
                     share.running++;
+share.isOrphaned = false;
                     share.askedNanos = clockNanos.getAsLong();
                     String id = Integer.toString(calls.size());
                     calls.put(id, new Call(worker, index, share.askedNanos));
