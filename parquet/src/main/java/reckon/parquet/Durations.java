@@ -2,6 +2,8 @@ package reckon.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
@@ -32,7 +34,14 @@ public final class Durations {
     /** A mark and a length. */
     private static final int BEFORE_MESSAGE_BYTES = 8;
 
-    private int fieldsLeft = 2 * SchemaParser.MAX_ELEMENTS;
+    private static final int MOST_KEPT_BYTES = 1 << 20;
+
+private record Known(byte[] schema, Map<String, String> units) {}
+
+/** The files of a source nearly always have the same. */
+private static volatile @Nullable Known last;
+
+private int fieldsLeft = 2 * SchemaParser.MAX_ELEMENTS;
 
     private Durations() {}
 
@@ -45,10 +54,16 @@ public final class Durations {
         try {
             Thrift value = new Thrift(footer, footer.length);
             value.position = key + KEY.length();
-            ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(value.binary()));
-            message.position(message.getInt() == -1 ? BEFORE_MESSAGE_BYTES : 0);
-            return new Durations().of((Schema) Message.getRootAsMessage(message).header(new Schema()));
-        } catch (RuntimeException e) {
+            byte[] schema = value.binary();
+Known known = last;
+if (known == null || !Arrays.equals(known.schema(), schema)) {
+ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(schema));
+message.position(message.getInt() == -1 ? BEFORE_MESSAGE_BYTES : 0);
+known = new Known(schema, Map.copyOf(new Durations().of((Schema) Message.getRootAsMessage(message).header(new Schema()))));
+last = schema.length <= MOST_KEPT_BYTES ? known : null;
+}
+return known.units();
+} catch (RuntimeException e) {
             throw new MalformedParquetException("the Arrow schema in its footer is damaged", e);
         }
     }

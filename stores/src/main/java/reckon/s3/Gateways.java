@@ -234,7 +234,7 @@ final class Gateways {
     }
 
     private Gateway pick(int turn, Collection<Gateway> taken) {
-        List<Gateway> choice = soundest(taken);
+        List<Gateway> choice = all.size() == 1 ? all : soundest(taken);
         return choice.get(Math.floorMod(turn, choice.size()));
     }
 

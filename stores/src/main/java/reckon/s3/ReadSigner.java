@@ -27,7 +27,10 @@ final class ReadSigner {
     /** It lasts a day. */
     private record Key(AwsCredentials credentials, String scope, byte[] bytes) {}
 
-    private final String region;
+    private record Second(long sinceEpoch, String text) {}
+
+private final String region;
+private volatile Second second = new Second(0, TIME.format(Instant.EPOCH));
     private volatile @Nullable Key latest;
 
     ReadSigner(String region) {
@@ -45,7 +48,7 @@ final class ReadSigner {
         if (credentials.accessKeyId() == null) {
             return headers;
         }
-        String time = TIME.format(now);
+        String time = textOf(now);
         headers.put("x-amz-content-sha256", NO_BODY);
         headers.put("x-amz-date", time);
         if (credentials instanceof AwsSessionCredentials session) {
@@ -71,7 +74,16 @@ final class ReadSigner {
         }
     }
 
-    private byte[] keyOf(AwsCredentials credentials, String scope) throws GeneralSecurityException {
+    private String textOf(Instant now) {
+Second known = second;
+if (known.sinceEpoch() != now.getEpochSecond()) {
+known = new Second(now.getEpochSecond(), TIME.format(now));
+second = known;
+}
+return known.text();
+}
+
+private byte[] keyOf(AwsCredentials credentials, String scope) throws GeneralSecurityException {
         Key key = latest;
         if (key == null || !key.scope().equals(scope) || !key.credentials().equals(credentials)) {
             byte[] bytes = ("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8);
