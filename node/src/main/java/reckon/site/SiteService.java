@@ -54,7 +54,12 @@ public final class SiteService {
                     from,
                     ask.id(),
                     () -> new SiteMessage.Inspected(
-                            ask.id(), siteFor(ask.warehouse()).inspect(ask.inspection(), nowAndThen(() -> transport.send(from, new SiteMessage.Advancing(ask.id()))))));
+                            ask.id(),
+                            siteFor(ask.warehouse())
+                                    .inspect(
+                                            ask.inspection(),
+                                            nowAndThen(
+                                                    () -> transport.send(from, new SiteMessage.Advancing(ask.id()))))));
         }
     }
 

@@ -2,9 +2,8 @@ package reckon.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Parquet has no durations. Arrow, pandas and Polars store a bare number, and its unit in a schema of their own. */
 public final class Durations {
@@ -36,12 +36,12 @@ public final class Durations {
 
     private static final int MOST_KEPT_BYTES = 1 << 20;
 
-private record Known(byte[] schema, Map<String, String> units) {}
+    private record Known(byte[] schema, Map<String, String> units) {}
 
-/** The files of a source nearly always have the same. */
-private static volatile @Nullable Known last;
+    /** The files of a source nearly always have the same. */
+    private static volatile @Nullable Known last;
 
-private int fieldsLeft = 2 * SchemaParser.MAX_ELEMENTS;
+    private int fieldsLeft = 2 * SchemaParser.MAX_ELEMENTS;
 
     private Durations() {}
 
@@ -55,15 +55,16 @@ private int fieldsLeft = 2 * SchemaParser.MAX_ELEMENTS;
             Thrift value = new Thrift(footer, footer.length);
             value.position = key + KEY.length();
             byte[] schema = value.binary();
-Known known = last;
-if (known == null || !Arrays.equals(known.schema(), schema)) {
-ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(schema));
-message.position(message.getInt() == -1 ? BEFORE_MESSAGE_BYTES : 0);
-known = new Known(schema, Map.copyOf(new Durations().of((Schema) Message.getRootAsMessage(message).header(new Schema()))));
-last = schema.length <= MOST_KEPT_BYTES ? known : null;
-}
-return known.units();
-} catch (RuntimeException e) {
+            Known known = last;
+            if (known == null || !Arrays.equals(known.schema(), schema)) {
+                ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(schema));
+                message.position(message.getInt() == -1 ? BEFORE_MESSAGE_BYTES : 0);
+                known = new Known(schema, Map.copyOf(new Durations().of((Schema)
+                                Message.getRootAsMessage(message).header(new Schema()))));
+                last = schema.length <= MOST_KEPT_BYTES ? known : null;
+            }
+            return known.units();
+        } catch (RuntimeException e) {
             throw new MalformedParquetException("the Arrow schema in its footer is damaged", e);
         }
     }

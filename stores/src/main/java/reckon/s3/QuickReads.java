@@ -129,7 +129,7 @@ final class QuickReads {
         }
         signer.sign(path, headers, credentials.resolveCredentials(), Instant.now())
                 .forEach(request::putHeader);
-StoredBytes.askFor(request);
+        StoredBytes.askFor(request);
         return request.build();
     }
 }

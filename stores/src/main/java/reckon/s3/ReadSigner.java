@@ -29,8 +29,8 @@ final class ReadSigner {
 
     private record Second(long sinceEpoch, String text) {}
 
-private final String region;
-private volatile Second second = new Second(0, TIME.format(Instant.EPOCH));
+    private final String region;
+    private volatile Second second = new Second(0, TIME.format(Instant.EPOCH));
     private volatile @Nullable Key latest;
 
     ReadSigner(String region) {
@@ -75,15 +75,15 @@ private volatile Second second = new Second(0, TIME.format(Instant.EPOCH));
     }
 
     private String textOf(Instant now) {
-Second known = second;
-if (known.sinceEpoch() != now.getEpochSecond()) {
-known = new Second(now.getEpochSecond(), TIME.format(now));
-second = known;
-}
-return known.text();
-}
+        Second known = second;
+        if (known.sinceEpoch() != now.getEpochSecond()) {
+            known = new Second(now.getEpochSecond(), TIME.format(now));
+            second = known;
+        }
+        return known.text();
+    }
 
-private byte[] keyOf(AwsCredentials credentials, String scope) throws GeneralSecurityException {
+    private byte[] keyOf(AwsCredentials credentials, String scope) throws GeneralSecurityException {
         Key key = latest;
         if (key == null || !key.scope().equals(scope) || !key.credentials().equals(credentials)) {
             byte[] bytes = ("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8);

@@ -11,18 +11,19 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  * added after signing, since Google changes it before it checks the signature.
  */
 record StoredBytes(SdkHttpClient http) implements SdkHttpClient {
-private static final String HEADER = "Accept-Encoding";
+    private static final String HEADER = "Accept-Encoding";
 
-/** A signed read that has this already need not be copied. */
-static void askFor(SdkHttpRequest.Builder read) {
-read.putHeader(HEADER, "gzip");
-}
+    /** A signed read that has this already need not be copied. */
+    static void askFor(SdkHttpRequest.Builder read) {
+        read.putHeader(HEADER, "gzip");
+    }
 
     @Override
     public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
         SdkHttpRequest head = request.httpRequest();
         if (head.method() != SdkHttpMethod.GET
-                || head.firstMatchingHeader("Range").isEmpty() || head.firstMatchingHeader(HEADER).isPresent()) {
+                || head.firstMatchingHeader("Range").isEmpty()
+                || head.firstMatchingHeader(HEADER).isPresent()) {
             return http.prepareRequest(request);
         }
         return http.prepareRequest(HttpExecuteRequest.builder()

@@ -122,9 +122,9 @@ public final class Copies {
                 .toList();
         List<Fault> faults = new ArrayList<>();
         withEqualStarts(withEqualStarts(groups, START_BYTES, input), Long.MAX_VALUE, input).stream()
-.filter(equal -> counts.test(equal.getFirst()))
-.forEach(equal -> faults.addAll(allButTheFirstOf(equal)));
-FaultyFiles.refuse(faults);
+                .filter(equal -> counts.test(equal.getFirst()))
+                .forEach(equal -> faults.addAll(allButTheFirstOf(equal)));
+        FaultyFiles.refuse(faults);
     }
 
     private static List<Fault> allButTheFirstOf(List<PinnedFile> equal) {
@@ -174,14 +174,14 @@ FaultyFiles.refuse(faults);
                 .toList();
         Map<String, Fault> faults = new LinkedHashMap<>();
         List<Pair> likely = alike(startsOf(pairs, _ -> START_BYTES, input), input);
-for (Starts both : startsOf(likely, _ -> Long.MAX_VALUE, input)) {
-Pair pair = both.pair();
+        for (Starts both : startsOf(likely, _ -> Long.MAX_VALUE, input)) {
+            Pair pair = both.pair();
             if (faults.containsKey(pair.original().path())
                     || faults.containsKey(pair.copy().path())) {
                 continue;
             }
             if (!alike(List.of(both), input).isEmpty() && counts.test(pair.original()) && counts.test(pair.copy())) {
-                
+
                 boolean equal = both.haveOneLength();
                 String shorter = (both.original().bytes() < both.copy().bytes() ? pair.original() : pair.copy()).path();
                 faults.put(

@@ -43,8 +43,8 @@ public final class Pins {
     private final Source source;
     private final List<String> older;
 
-/** By their numbers, since finding one by its long text takes as long as the rest of a pin. */
-private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
+    /** By their numbers, since finding one by its long text takes as long as the rest of a pin. */
+    private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
 
     public Pins(Source source) {
         this.source = source;
@@ -232,7 +232,9 @@ private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
         Source.PinnedFile pinned = source.files().get(file);
         int start = file * (LAYOUT_DIGITS + TIME_DIGITS);
         int time = start + LAYOUT_DIGITS;
-        Layout layout = layouts.computeIfAbsent(Integer.parseInt(index().files(), start, time, RADIX), number -> decode(index().layouts().get(number)));
+        Layout layout = layouts.computeIfAbsent(
+                Integer.parseInt(index().files(), start, time, RADIX),
+                number -> decode(index().layouts().get(number)));
         SortedMap<String, String> constants =
                 new TreeMap<>(TableExtras.of(source, file).constants());
         SortedMap<String, String> folderKeys = new TreeMap<>();

@@ -51,10 +51,10 @@ final class Dealer<S, A> {
         int running;
         long askedNanos;
 
-/** The worker that was asked last sends no heartbeats, so it is late whatever its size. */
-boolean isOrphaned;
+        /** The worker that was asked last sends no heartbeats, so it is late whatever its size. */
+        boolean isOrphaned;
 
-Share(S work) {
+        Share(S work) {
             this.work = work;
         }
 
@@ -126,7 +126,7 @@ Share(S work) {
         while (true) {
             if (System.nanoTime() - lookedNanos >= BETWEEN_LOOKS.toNanos()) {
                 welcome(workers.get());
-noteOrphans();
+                noteOrphans();
                 lookedNanos = System.nanoTime();
             }
             long waitNanos =
@@ -145,11 +145,14 @@ noteOrphans();
     }
 
     private void noteOrphans() {
-Map<RemoteSite, Boolean> heard = new HashMap<>();
-shares.stream().filter(share -> share.isOpen() && share.running > 0).forEach(share -> share.isOrphaned = !heard.computeIfAbsent(share.asked.getLast(), RemoteSite::sendsHeartbeats));
-}
+        Map<RemoteSite, Boolean> heard = new HashMap<>();
+        shares.stream()
+                .filter(share -> share.isOpen() && share.running > 0)
+                .forEach(share ->
+                        share.isOrphaned = !heard.computeIfAbsent(share.asked.getLast(), RemoteSite::sendsHeartbeats));
+    }
 
-private boolean isAnyAwaited() {
+    private boolean isAnyAwaited() {
         return shares.stream().anyMatch(share -> share.isOpen() && share.running > 0);
     }
 
@@ -174,7 +177,8 @@ private boolean isAnyAwaited() {
         for (int index = 0; index < shares.size() && !idle.isEmpty(); index++) {
             Share share = shares.get(index);
             if (share.isOpen() && share.running < MOST_AT_ONCE) {
-                long leftNanos = share.isOrphaned ? 0 : share.askedNanos + lateNanos * share.running - clockNanos.getAsLong();
+                long leftNanos =
+                        share.isOrphaned ? 0 : share.askedNanos + lateNanos * share.running - clockNanos.getAsLong();
                 if (leftNanos <= 0) {
                     start(index, true);
                 }
@@ -196,7 +200,7 @@ private boolean isAnyAwaited() {
                     idle.remove(worker);
                     share.asked.add(worker);
                     share.running++;
-share.isOrphaned = false;
+                    share.isOrphaned = false;
                     share.askedNanos = clockNanos.getAsLong();
                     String id = Integer.toString(calls.size());
                     calls.put(id, new Call(worker, index, share.askedNanos));

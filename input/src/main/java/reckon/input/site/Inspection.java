@@ -105,8 +105,9 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     }
 
     /** @param check throws if the root or one of these files is off limits
-* @param onFile is told of each file that has been found or read, by any thread
-*/ List<Found> answer(Store store, Consumer<List<Store.Entry>> check, Runnable onFile) {
+     * @param onFile is told of each file that has been found or read, by any thread
+     */
+    List<Found> answer(Store store, Consumer<List<Store.Entry>> check, Runnable onFile) {
         check.accept(List.of());
         Queue<Found> failed = new ConcurrentLinkedQueue<>();
         List<Present> present = Parallel.map(
@@ -126,18 +127,21 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         List<Optional<Found>> found = Parallel.map(
                 present,
                 store.parallelism(),
-                file -> reading(file.wanted(), () -> examine(store, file.entry(), file.wanted(), written), failed, onFile));
+                file -> reading(
+                        file.wanted(), () -> examine(store, file.entry(), file.wanted(), written), failed, onFile));
         return Stream.concat(found.stream().flatMap(Optional::stream), failed.stream())
                 .toList();
     }
 
-    private static <T> Optional<T> reading(Wanted file, Supplier<T> work, Queue<Found> failed, Runnable onFile) { Optional<T> result = Unreadable.unless(
+    private static <T> Optional<T> reading(Wanted file, Supplier<T> work, Queue<Found> failed, Runnable onFile) {
+        Optional<T> result = Unreadable.unless(
                 file.path(),
                 () -> Failures.reading(file.path(), work),
                 failure -> failed.add(
                         new Found(file.path(), 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure)));
-onFile.run();
-return result; }
+        onFile.run();
+        return result;
+    }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
         List<Unpacked.Start> starts = Lists.map(wanted.starts(), bytes -> {

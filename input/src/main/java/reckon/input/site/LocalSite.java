@@ -164,13 +164,14 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     @Override
     public List<Inspection.Found> inspect(Inspection inspection) {
-return inspect(inspection, () -> {});
-}
+        return inspect(inspection, () -> {});
+    }
 
-/** @param onFile is told of each step, by any thread */
-public List<Inspection.Found> inspect(Inspection inspection, Runnable onFile) {
+    /** @param onFile is told of each step, by any thread */
+    public List<Inspection.Found> inspect(Inspection inspection, Runnable onFile) {
         Store store = stores.apply(inspection.root(), false);
-        return inspection.answer(store, entries -> check(inspection.root(), false, entries), onFile); }
+        return inspection.answer(store, entries -> check(inspection.root(), false, entries), onFile);
+    }
 
     /** Before the first byte is read, since even an error can quote a file. The warehouse needs no root. */
     private void check(String root, boolean published, List<Store.Entry> entries) {

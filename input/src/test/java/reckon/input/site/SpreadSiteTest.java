@@ -129,22 +129,25 @@ class SpreadSiteTest extends InputFixture {
     }
 
     @Test
-void theShareOfAWorkerWithoutHeartbeatsIsLateHoweverLongItMayTake() {
-RemoteSite lost = new Worker("in", -1) {
-@Override
-public boolean sendsHeartbeats() { return false; }
-};
-var dealer = new Dealer<String, String>(
-List.of(lost, new Worker("in", 0)),
-List.of(),
-(worker, share) -> worker.equals(lost) ? new CompletableFuture<>() : completedFuture(Optional.of(share)),
-(_, _) -> 0,
-clockNanos);
-assertThat(dealer.deal(List.of("large"), Duration.ofDays(1), List::of)).containsExactly(Optional.of("large"));
-}
+    void theShareOfAWorkerWithoutHeartbeatsIsLateHoweverLongItMayTake() {
+        RemoteSite lost = new Worker("in", -1) {
+            @Override
+            public boolean sendsHeartbeats() {
+                return false;
+            }
+        };
+        var dealer = new Dealer<String, String>(
+                List.of(lost, new Worker("in", 0)),
+                List.of(),
+                (worker, share) ->
+                        worker.equals(lost) ? new CompletableFuture<>() : completedFuture(Optional.of(share)),
+                (_, _) -> 0,
+                clockNanos);
+        assertThat(dealer.deal(List.of("large"), Duration.ofDays(1), List::of)).containsExactly(Optional.of("large"));
+    }
 
-@Test
-void theSharesOfWorkersThatAreAllSlowAreReadOnce() {
+    @Test
+    void theSharesOfWorkersThatAreAllSlowAreReadOnce() {
         clockNanos = answeredNanos::get;
         assertThat(pin(Map.of("a", new Worker("in", 700), "b", new Worker("in", 1400)))
                         .files())
