@@ -1,5 +1,6 @@
 package reckon.acceptance.faults;
 
+import java.util.function.BiPredicate;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,12 +34,27 @@ final class Book {
     private final Random random;
     private final int number;
     private final String name;
+    private final Deliveries deliveries;
+    private final BiPredicate<Job, Path> goesOn;
+    private volatile boolean abandoned;
 
     Book(Trial trial, int number, Random random) {
+        this(trial, number, random, "", trial.deliveries, (_, _) -> true);
+    }
+
+    /**
+     * Books of one number have the same shipments, in whichever project.
+     *
+     * @param prefix of its keys
+     * @param goesOn is given each job and its input, once that is delivered. Once it has said no, it must always do so.
+     */
+    Book(Trial trial, int number, Random random, String prefix, Deliveries deliveries, BiPredicate<Job, Path> goesOn) {
+        this.deliveries = deliveries;
+        this.goesOn = goesOn;
         this.trial = trial;
         this.random = random;
         this.number = number;
-        name = "book" + number;
+        name = prefix + "book" + number;
     }
 
     /** Returns once each of its requests has its answer. */
@@ -107,6 +123,9 @@ final class Book {
     private void retire() {
         Job old = job("a", Pipeline.SHIPMENTS, order(night("a", 0, 4)));
         atOnce(old, job("next", Pipeline.SHIPMENTS, order(night("next", 4, 6))));
+        if (abandoned) {
+            return;
+        }
         Runnable retirement = trial.retirements.prepare(old.key());
         CompletableFuture<?> reader = begin(rollUp("during"));
         Wait.millis(random.nextInt(500));
@@ -128,8 +147,14 @@ final class Book {
     private CompletableFuture<?> begin(Job job) {
         Path input = job.pipeline() == Pipeline.ROLL_UP
                 ? trial.input
-                : trial.deliveries.deliver(job.order().orElseThrow().delivery());
-        return Wait.inBackground(() -> trial.clients.settle(job, input, trial.cluster.coordinators));
+                : deliveries.deliver(job.order().orElseThrow().delivery());
+        return Wait.inBackground(() -> {
+            if (goesOn.test(job, input)) {
+                var _ = trial.clients.settle(job, input, trial.cluster.coordinators);
+            } else {
+                abandoned = true;
+            }
+        });
     }
 
     private Job rollUp(String key) {

@@ -1,5 +1,8 @@
 package reckon.acceptance.faults;
 
+import java.io.InputStream;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -159,6 +162,19 @@ final class Bucket implements Shelves {
         });
     }
 
+    /** Each object of stored work, as what changes its bytes. It is deleted if none are left. */
+    List<Consumer<UnaryOperator<byte[]>>> storedWork() {
+        return store.list(NAME, "warehouse.work/").stream()
+                .<Consumer<UnaryOperator<byte[]>>>map(object -> change -> store.parse(object.address(), InputStream::readAllBytes).map(change).ifPresent(bytes -> {
+                    if (bytes.length == 0) {
+                        store.delete(object.address());
+                    } else {
+                        store.put(object.address(), bytes);
+                    }
+                }))
+                .toList();
+    }
+
     /** The files are listed after the manifests, so one that is missing was missing while its run was visible. */
     private SortedMap<String, SortedMap<String, Long>> list(BiConsumer<S3Address, Path> each) {
         List<S3Store.Listed> visible = store.list(NAME, "warehouse/");
@@ -168,14 +184,14 @@ final class Bucket implements Shelves {
                         file.address(), Integer.toUnsignedLong(file.version().hashCode())));
         SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>();
         for (S3Store.Listed manifest : visible) {
-            String key = Path.of(manifest.address().key()).getName(1).toString();
+            String key = Shelves.keyOf(Path.of(manifest.address().key()).getName(1));
             if (manifests.computeIfAbsent(manifest, this::filesOf).isEmpty() && !isMarker(manifest)) {
                 runs.put(key, new TreeMap<>());
             }
             for (S3Address object : manifests.computeIfAbsent(manifest, this::filesOf)) {
                 String name = Shelves.nameOf(object.key());
                 runs.computeIfAbsent(key, _ -> new TreeMap<>()).put(name, checksums.getOrDefault(object, UNREADABLE));
-                each.accept(object, copies.resolve(key).resolve(name));
+                each.accept(object, copies.resolve(Shelves.folderOf(key)).resolve(name));
             }
         }
         return runs;

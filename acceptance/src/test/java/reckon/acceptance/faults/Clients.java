@@ -1,5 +1,7 @@
 package reckon.acceptance.faults;
 
+import java.util.concurrent.ConcurrentHashMap;
+import reckon.net.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -78,6 +80,7 @@ final class Clients implements AutoCloseable {
     private final History history;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<PipelineRequest> shared = new CopyOnWriteArrayList<>();
+    private final Map<String, Credentials> tokens = new ConcurrentHashMap<>();
     private volatile Function<Job, Priority> priorityOf = _ -> Priority.NORMAL;
     private volatile boolean closed;
 
@@ -173,7 +176,7 @@ final class Clients implements AutoCloseable {
             requireOpen();
         };
         try {
-            JsonNode run = cluster.client(PATIENCE, asked).run(request, hear);
+            JsonNode run = cluster.client(PATIENCE, asked, credentialsFor(job)).run(request, hear);
             hear.accept(run);
             String error = run.path("error").asString("");
             // A night may show to be another's only once its rows have been read.
@@ -193,6 +196,16 @@ final class Clients implements AutoCloseable {
             Wait.millis(200);
             return Optional.empty();
         }
+    }
+
+    /** From now on the jobs whose keys begin so are sent with this token. */
+    void sendAs(String prefix, Credentials token) {
+        tokens.put(prefix, token);
+    }
+
+    /** A project's token cannot use the workers' own disks. */
+    private Credentials credentialsFor(Job job) {
+        return isOnWorkers(job) ? cluster.credentials : tokens.getOrDefault(job.prefix(), cluster.credentials);
     }
 
     private JsonNode refusal(long start, Job job, String reason) {
@@ -219,9 +232,10 @@ final class Clients implements AutoCloseable {
         return isOnWorkers(job) ? job.requestOnWorkers(input) : job.request(input);
     }
 
+    /** The books of projects are always in a shared folder, so that every cluster has something to prepare. */
     private boolean isOnWorkers(Job job) {
         return job.order().isPresent()
-                ? cluster.disks.isPresent() && job.pipeline() != Pipeline.ROLL_UP
+                ? cluster.disks.isPresent() && job.pipeline() != Pipeline.ROLL_UP && job.prefix().isEmpty()
                 : cluster.setup.ownDisks() && cluster.gateways.isEmpty();
     }
 

@@ -83,6 +83,10 @@ final class Cluster implements AutoCloseable {
         return folder.resolve("warehouse.staging");
     }
 
+    Path storedWork() {
+        return folder.resolve("warehouse.work");
+    }
+
     List<Node> nodes() {
         return Stream.of(store(), coordinators, workers).flatMap(List::stream).toList();
     }
@@ -152,7 +156,11 @@ final class Cluster implements AutoCloseable {
 
     /** It asks them in this order. */
     Client client(Duration patience, List<Node> asked) {
-        return new Client(asked.stream().map(node -> endpoint(node).address()).toList(), credentials, patience);
+        return client(patience, asked, credentials);
+    }
+
+    Client client(Duration patience, List<Node> asked, Credentials as) {
+        return new Client(asked.stream().map(node -> endpoint(node).address()).toList(), as, patience);
     }
 
     /** A command as an operator would give it. */

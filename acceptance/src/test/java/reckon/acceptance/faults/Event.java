@@ -101,7 +101,7 @@ sealed interface Event {
 
     record Fault(long at, String what) implements Event {}
 
-    /** A request that may end runs, whether or not it was answered: "cancel KEY", "void KEY" or "recover". */
+    /** A request that may end runs, whether or not it was answered: "cancel KEY", "void KEY" or "recover". Or "series start NAME", at 0. */
     record Asked(long at, String what) implements Event {}
 
     /** A key was given this deadline, which passes no earlier than {@code at}. */

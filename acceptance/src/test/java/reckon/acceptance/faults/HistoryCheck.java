@@ -29,6 +29,7 @@ final class HistoryCheck {
     private final List<Event.Retired> retirements;
     private final List<Event.OldLedger> oldLedgers;
     private final Set<String> voided;
+    private final Set<String> startedSeries;
     private final List<Report> reports = new ArrayList<>();
     private final SortedMap<String, Event.Run> finalRuns = new TreeMap<>();
     private final SortedMap<String, SortedMap<String, Long>> finalFiles;
@@ -42,14 +43,19 @@ final class HistoryCheck {
         listings = History.only(Event.Listing.class, events);
         retirements = History.only(Event.Retired.class, events);
         oldLedgers = History.only(Event.OldLedger.class, events);
-        voided = History.only(Event.Asked.class, events).stream()
-                .map(Event.Asked::what)
-                .filter(what -> what.startsWith("void "))
-                .map(what -> what.substring("void ".length()))
-                .collect(Collectors.toSet());
+        voided = askedTo("void ", events);
+        startedSeries = askedTo("series start ", events);
         statuses.getLast().runs().forEach(run -> finalRuns.put(run.key(), run));
         finalFiles = finalFilesOf(events);
         events.forEach(this::gather);
+    }
+
+    private static Set<String> askedTo(String command, List<Event> events) {
+        return History.only(Event.Asked.class, events).stream()
+                .map(Event.Asked::what)
+                .filter(what -> what.startsWith(command))
+                .map(what -> what.substring(command.length()))
+                .collect(Collectors.toSet());
     }
 
     static List<Violation> of(List<Event> events) {
@@ -350,6 +356,7 @@ final class HistoryCheck {
                     ends.put(name, range.last());
                 }
             });
+            startedSeries.stream().filter(status.series()::containsKey).forEach(name -> ends.putIfAbsent(name, 0L));
             if (!ends.equals(status.series())) {
                 broke(
                         Violation.Promise.NEVER_CHANGES_OR_REPEATS,

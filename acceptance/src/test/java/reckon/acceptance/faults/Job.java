@@ -14,8 +14,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What one client asks for. Jobs of one night have the same SQL, variables and input.
+ * In a project, the names of key, night and book begin with its own, which the SQL never sees.
  *
- * @param rows how many rows {@link Pipeline#RECEIPTS} numbers
+ * @param rows how many rows {@link Pipeline#RECEIPTS} numbers, or what a salted pipeline hashes
  * @param order for the jobs of a {@link Book}, which bring their own input
  */
 record Job(String key, String night, Pipeline pipeline, String plan, String edges, int rows, Optional<Order> order) {
@@ -39,9 +40,19 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
         return new Job(key, night, pipeline, plan, edges, newRows, order);
     }
 
+    /** Such as "acme/", or empty outside all projects. */
+    String prefix() {
+        return key.substring(0, key.indexOf('/') + 1);
+    }
+
+    /** As its SQL has it. */
+    String shortName(String name) {
+        return name.substring(prefix().length());
+    }
+
     SortedMap<String, String> variables() {
-        return new TreeMap<>(order.map(own -> Map.of("book", own.book()))
-                .orElse(Map.of("night", night, "day", Night.USUAL_DAY, "rows", Integer.toString(rows))));
+        return new TreeMap<>(order.map(own -> Map.of("book", shortName(own.book())))
+                .orElse(Map.of("night", shortName(night), "day", Night.USUAL_DAY, "rows", Integer.toString(rows))));
     }
 
     PipelineRequest request(Path input) {

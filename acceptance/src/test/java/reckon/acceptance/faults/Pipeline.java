@@ -31,6 +31,8 @@ enum Pipeline {
     UNBILLED_WITHOUT_NUMBERS("SELECT '' AS series, 0 AS no LIMIT 0", "unbilled", "bill"),
     COSTLY("SELECT series, no FROM published.weighed", "costly", "weighed"),
     COSTLY_EDITED("SELECT series, no FROM published.weighed", "costly", "reweighed"),
+    SALTED("SELECT series, no FROM published.weighed", "salted", "weighed"),
+    SALTED_EDITED("SELECT series, no FROM published.weighed", "salted", "reweighed"),
     ROLL_UP("SELECT '' AS series, 0 AS no LIMIT 0", "roll-up");
 
     /** Every number that a run published, with its series. */

@@ -108,6 +108,42 @@ final class RandomFaults {
         }
     }
 
+    /**
+     * Loses one coordinator, and restarts a second. The two that are left must finish the work by themselves, unless that one
+     * comes back with an old disk. Only then does the lost one return, perhaps still taking itself for the leader.
+     */
+    void leaveTwoToThemselves(Consumer<Node> onOutage, Runnable awaitWork) {
+        Node leader = cluster.leader();
+        Wait.millis(random.nextInt(2000));
+        Node lost = random.nextBoolean() ? leader : anyOf(cluster.followersOf(leader));
+        switch (random.nextInt(cluster.network instanceof Namespaces ? 3 : 2)) {
+            case 0 -> faults.kill(List.of(lost));
+            case 1 -> faults.pause(List.of(lost));
+            // It still reaches the workers, the clients and the warehouse.
+            default -> {
+                faults.cutOneWay(List.of(lost), cluster.followersOf(lost));
+                faults.cutOneWay(cluster.followersOf(lost), List.of(lost));
+            }
+        }
+        Wait.millis(random.nextInt(3000));
+        Node second = anyOf(cluster.followersOf(lost));
+        boolean oldDisk = random.nextInt(4) == 0;
+        if (oldDisk) {
+            faults.rollBack(second);
+        } else {
+            faults.kill(List.of(second));
+        }
+        onOutage.accept(leader);
+        faults.revive(List.of(second));
+        if (oldDisk) {
+            Wait.millis(BEYOND_PATIENCE_MILLIS);
+        } else {
+            awaitWork.run();
+        }
+        droppedPackets += faults.heal();
+        faults.calm();
+    }
+
     SortedMap<Kind, Integer> struck() {
         return struck;
     }

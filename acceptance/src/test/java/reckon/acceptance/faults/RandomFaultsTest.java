@@ -1,5 +1,6 @@
 package reckon.acceptance.faults;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -32,6 +33,9 @@ class RandomFaultsTest {
     private static final int NIGHTS_A_CLUSTER = 20;
     private static final int NIGHTS_AN_EPISODE = 2;
 
+    /** That episode takes most of a minute, so only campaigns get so far. {@link UnattendedRecoveryTest} has one case. */
+    private static final int NIGHT_WITHOUT_A_PERSON = 8;
+
     @TestFactory
     Stream<DynamicTest> noPromiseIsBroken() {
         return IntStream.range(0, Math.ceilDiv(NIGHTS, NIGHTS_A_CLUSTER))
@@ -50,9 +54,12 @@ class RandomFaultsTest {
             RandomFaults faults = new RandomFaults(trial, new Random(seeds.nextLong()));
             RandomClients clients = new RandomClients(trial, new Random(seeds.nextLong()));
             trial.clients.dealPriorities(seed);
+            Tenants.declare(trial);
             Bookkeepers bookkeepers = new Bookkeepers(trial, new Random(seeds.nextLong()));
             DryRuns dryRuns = new DryRuns(trial, new Random(seeds.nextLong()));
             Preparers preparers = new Preparers(trial, new Random(seeds.nextLong()));
+            Tenants tenants = new Tenants(trial, new Random(seeds.nextLong()));
+            StoredWorkFaults spoiler = new StoredWorkFaults(trial, new Random(seeds.nextLong()));
             long calmMillis = 0;
             for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
                 List<CompletableFuture<Void>> begun = IntStream.range(
@@ -60,16 +67,24 @@ class RandomFaultsTest {
                         .mapToObj(clients::begin)
                         .collect(Collectors.toCollection(ArrayList::new));
                 begun.add(dryRuns.begin());
-                faults.episode(leader -> begun.add(clients.beginLate(leader)));
+                Consumer<Node> onOutage = leader -> begun.add(clients.beginLate(leader));
+                if (first == NIGHT_WITHOUT_A_PERSON) {
+                    faults.leaveTwoToThemselves(onOutage, () -> begun.forEach(Wait::resultOf));
+                } else {
+                    faults.episode(onOutage);
+                }
                 long calmAt = trial.history.now();
                 begun.forEach(Wait::resultOf);
                 calmMillis = Math.max(calmMillis, (trial.history.now() - calmAt) / 1000);
             }
+            tenants.stop();
             SortedMap<Book.Story, Integer> books = bookkeepers.finish();
             int tried = dryRuns.check();
-            int prepared = preparers.finish();
+            int prepared = preparers.finish() + tenants.finish();
+            int spoilt = spoiler.finish();
             long yields = sumOverRuns(trial, "yields");
             long reused = sumOverRuns(trial, "reused_files");
+            long resumed = tenants.reusedTasks();
             List<Event> events = trial.check();
             assertThat(faults.struck()).isNotEmpty();
             System.out.println(ApiJson.MAPPER.writeValueAsString(new Summary(
@@ -83,6 +98,9 @@ class RandomFaultsTest {
                     yields,
                     prepared,
                     reused,
+                    resumed,
+                    spoilt,
+                    HistoryCheck.jobsOf(events).values().stream().filter(job -> !job.prefix().isEmpty()).count(),
                     runsStruck(events),
                     keysSentInOutages(events),
                     failures(events),
@@ -114,6 +132,9 @@ class RandomFaultsTest {
             long yields,
             int preparedFiles,
             long reusedFiles,
+            long reusedTasks,
+            int spoiltWork,
+            long publishedInProjects,
             long runsStruck,
             long keysSentInOutages,
             List<String> failures,

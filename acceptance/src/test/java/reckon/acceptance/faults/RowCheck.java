@@ -1,5 +1,6 @@
 package reckon.acceptance.faults;
 
+import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,16 +55,29 @@ final class RowCheck {
             database.execute(
                     "SET threads = 2; SET TimeZone = 'UTC'; SET file_search_path = " + Sql.literal(input.toString()));
             check.attach(run);
-            check.numbersAreThoseTold(told);
+            SortedMap<String, Event.Numbers> drawn = check.byShortNames(told);
+            check.numbersAreThoseTold(drawn);
             // The rows of a book depend on its other runs, so BillCheck has those.
             if (job.order().isEmpty()) {
-                check.runReference(told);
+                check.runReference(drawn);
                 check.tablesAreEqual();
             }
             return check.violations;
         } catch (SQLException | IOException e) {
             return List.of(new Violation(Violation.Promise.EQUAL_TO_ONE_MACHINE, job.key() + ": " + e.getMessage()));
         }
+    }
+
+    private SortedMap<String, Event.Numbers> byShortNames(SortedMap<String, Event.Numbers> told) {
+        SortedMap<String, Event.Numbers> drawn = new TreeMap<>();
+        told.forEach((series, numbers) -> {
+            if (series.substring(0, series.indexOf('/') + 1).equals(job.prefix())) {
+                drawn.put(job.shortName(series), numbers);
+            } else {
+                violations.add(new Violation(Violation.Promise.NEVER_CHANGES_OR_REPEATS, job.key() + " drew from " + series + ", which is not its project's"));
+            }
+        });
+        return drawn;
     }
 
     private void attach(Path run) throws SQLException, IOException {

@@ -24,6 +24,15 @@ interface Shelves {
     /** Reads every file anew, and leaves the published runs in the trial's warehouse folder. */
     SortedMap<String, SortedMap<String, Long>> lookAtLast();
 
+    /** The keys of the harness have no other character that the warehouse spells in its own way. */
+    static String folderOf(String key) {
+        return key.replace("/", "%2F");
+    }
+
+    static String keyOf(Path folder) {
+        return folder.getFileName().toString().replace("%2F", "/");
+    }
+
     /** A file's table and name. */
     static String nameOf(String location) {
         Path file = Path.of(location);
@@ -49,7 +58,7 @@ interface Shelves {
                     for (Path table : entriesOf(run)) {
                         entriesOf(table).forEach(file -> files.put(nameOf(file.toString()), checksum(file)));
                     }
-                    runs.put(run.getFileName().toString(), files);
+                    runs.put(keyOf(run), files);
                 }
             }
             return Optional.of(runs);

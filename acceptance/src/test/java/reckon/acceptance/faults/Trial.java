@@ -155,7 +155,8 @@ final class Trial implements AutoCloseable {
     }
 
     private Path tablesOf(String key) {
-        return (Files.exists(retired().resolve(key)) ? retired() : cluster.warehouse()).resolve(key);
+        String name = Shelves.folderOf(key);
+        return (Files.exists(retired().resolve(name)) ? retired() : cluster.warehouse()).resolve(name);
     }
 
     private Path retired() {
@@ -177,6 +178,7 @@ final class Trial implements AutoCloseable {
                     folder.resolve("nodes"),
                     cluster.warehouse(),
                     cluster.staging(),
+                    cluster.storedWork(),
                     retired(),
                     folder.resolve("tried"),
                     folder.resolve(Deliveries.NAME))) {

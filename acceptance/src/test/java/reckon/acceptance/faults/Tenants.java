@@ -1,0 +1,164 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
+import reckon.client.Client;
+import reckon.net.Credentials;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Two projects, each with a token of its own, that work through all episodes. Their books have the same SQL, keys, series, index
+ * and shipments as each other's and as those outside, so whatever crosses a border is refused, left out or billed twice. They
+ * prepare each delivery before they submit it, and between books they run costly nights, which have checkpoints.
+ */
+final class Tenants {
+    private static final List<String> PROJECTS = List.of("acme", "globex");
+    private static final int LATEST_CANCELLATION_MILLIS = 6000;
+    private static final int PAUSE_MILLIS = 200;
+
+    private final Trial trial;
+    private final Deliveries deliveries;
+    private final List<CompletableFuture<Void>> loops;
+    private final AtomicInteger prepared = new AtomicInteger();
+    private final Set<String> costly = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasPrepared;
+    private volatile boolean stopped;
+
+    /** They must have been declared. */
+    Tenants(Trial trial, Random random) {
+        this.trial = trial;
+        deliveries = new Deliveries(trial.folder, trial.input, Optional.empty());
+        loops = IntStream.range(0, PROJECTS.size())
+                .mapToObj(place -> {
+                    Random own = new Random(random.nextLong());
+                    return Wait.inBackground(() -> work(place, own));
+                })
+                .toList();
+    }
+
+    /** To be called before any book is played. */
+    static void declare(Trial trial) throws IOException {
+        Client operator = trial.cluster.client(Wait.LIMIT);
+        List<String> roots = List.of(
+                Files.createDirectories(trial.folder.resolve(Deliveries.NAME)).toString(),
+                trial.input.toString(),
+                Bucket.INPUT);
+        startBilling(trial, "");
+        for (String project : PROJECTS) {
+            var _ = operator.post("/v1/projects/" + project, Map.of("input_roots", roots));
+            startBilling(trial, project + "/");
+            JsonNode token = operator.post("/v1/tokens/" + project, Map.of("role", "operator", "project", project));
+            Credentials own = credentialsOf(trial, project);
+            PathUtils.copyDirectory(trial.cluster.credentials.folder(), own.folder());
+            Files.writeString(own.folder().resolve("token"), token.path("token").asString() + "\n");
+            trial.clients.sendAs(project + "/", own);
+        }
+    }
+
+    private static void startBilling(Trial trial, String prefix) {
+        Client operator = trial.cluster.client(Wait.LIMIT);
+        trial.history.add(new Event.Asked(trial.history.now(), "series start " + prefix + "SHP"));
+        var _ = operator.post("/v1/series/" + Shelves.folderOf(prefix) + "SHP", Map.of("last", 0));
+        var _ = operator.post("/v1/indexes/" + Shelves.folderOf(prefix) + "billed_shipments/start", Map.of());
+    }
+
+    private static Credentials credentialsOf(Trial trial, String project) {
+        return new Credentials(trial.folder.resolve("credentials-" + project));
+    }
+
+    /** They send no further job, even in the middle of a book. */
+    void stop() {
+        stopped = true;
+    }
+
+    /** Each token must still work, and show just its project's runs. Returns how many files they were told to have prepared. */
+    int finish() {
+        loops.forEach(Wait::resultOf);
+        List<String> all = keysIn(trial.cluster.status());
+        for (String project : PROJECTS) {
+            Client own = trial.cluster.client(Wait.LIMIT, trial.cluster.coordinators, credentialsOf(trial, project));
+            assertThat(keysIn(own.get("/v1/status").orElseThrow()))
+                    .allMatch(key -> key.startsWith(project + "/"))
+                    .containsAll(all.stream().filter(key -> key.startsWith(project + "/")).toList());
+        }
+        return prepared.get();
+    }
+
+    /** How many tasks the last executions of costly nights took from checkpoints. */
+    long reusedTasks() {
+        return costly.stream()
+                .flatMap(key -> trial.cluster.client(Wait.LIMIT).get(Client.runPath(key) + "/detail").stream())
+                .flatMap(detail -> detail.path("analysis").path("stages").valueStream())
+                .mapToLong(stage -> stage.path("stored").path("reused_tasks").asLong(0))
+                .sum();
+    }
+
+    private static List<String> keysIn(JsonNode status) {
+        return status.path("runs").valueStream().map(run -> run.path("key").asString()).toList();
+    }
+
+    /** While one project has a book, the other begins with a costly night. */
+    private void work(int place, Random random) {
+        String prefix = PROJECTS.get(place) + "/";
+        for (int turn = place; turn == place || !stopped; turn++) {
+            if (turn % 2 == 0) {
+                Book.Story story = Book.Story.values()[random.nextInt(Book.Story.values().length)];
+                new Book(trial, turn / 2, random, prefix, deliveries, this::prepare).play(story);
+            } else {
+                weigh(prefix + "costly-" + turn / 2, turn / 2, random);
+            }
+        }
+    }
+
+    /** However short the trial, it goes on until some file has been prepared. */
+    private boolean prepare(Job job, Path input) {
+        if (job.pipeline() != Pipeline.ROLL_UP) {
+            Wait.until("a delivery is prepared", () -> (stopped && hasPrepared) || (pass(job, input) && hasPrepared));
+        }
+        return !stopped;
+    }
+
+    private boolean pass(Job job, Path input) {
+        trial.clients.requireOpen();
+        Optional<JsonNode> found = Preparers.pass(trial, trial.clients.request(job, input));
+        if (found.isEmpty()) {
+            Wait.millis(PAUSE_MILLIS);
+            return false;
+        }
+        assertThat(found.get().path("problems")).as("the problems of %s", job.key()).isEmpty();
+        prepared.addAndGet(found.get().path("new_files").asInt());
+        if (found.get().path("prepared_files").asInt() > 0) {
+            hasPrepared = true;
+        }
+        return true;
+    }
+
+    /** Two nights in three are cancelled at some moment. If that ends them, their key is given an edited pipeline. */
+    private void weigh(String key, int salt, Random random) {
+        Job job = Job.of(key, Pipeline.SALTED).numbering(salt);
+        costly.add(key);
+        Clients.Submission first = trial.submit(job);
+        if (random.nextInt(3) > 0) {
+            long moment = trial.history.now() + 1000L * random.nextInt(LATEST_CANCELLATION_MILLIS);
+            Wait.until("it is time to cancel", () -> first.isDone() || trial.history.now() > moment);
+            var _ = trial.clients.cancel(key);
+        }
+        if (first.result().path("state").asString().equals("failed") && !stopped) {
+            Job edited = Job.of(key, Pipeline.SALTED_EDITED).named(key, key + "-edited").numbering(salt);
+            var _ = trial.clients.settle(edited, trial.input, trial.cluster.coordinators);
+        }
+    }
+}
