@@ -24,6 +24,7 @@ final class LogCheck {
             "\\A# A fatal error",
             "(?i:internal error)",
             "(warm-up|rehearsal) failed",
+            "will be tried again: .* is already replaced",
             "java\\.lang\\.\\w*Error\\b",
             "\\b(NullPointer|ClassCast|\\w*IndexOutOfBounds|ConcurrentModification|NoSuchElement|Arithmetic"
                     + "|UnsupportedOperation)Exception"));

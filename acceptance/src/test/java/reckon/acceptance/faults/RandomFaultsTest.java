@@ -33,7 +33,8 @@ class RandomFaultsTest {
     private static final int NIGHTS_A_CLUSTER = 20;
     private static final int NIGHTS_AN_EPISODE = 2;
 
-    /** That episode takes most of a minute, so only campaigns get so far. {@link UnattendedRecoveryTest} has one case. */
+    // These take long, so only campaigns get so far. CheckpointFaultsTest and UnattendedRecoveryTest have single cases.
+    private static final int NIGHT_OF_CHECKPOINTS = 6;
     private static final int NIGHT_WITHOUT_A_PERSON = 8;
 
     @TestFactory
@@ -62,6 +63,9 @@ class RandomFaultsTest {
             StoredWorkFaults spoiler = new StoredWorkFaults(trial, new Random(seeds.nextLong()));
             long calmMillis = 0;
             for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
+                if (first == NIGHT_OF_CHECKPOINTS) {
+                    tenants.addCostlyNights();
+                }
                 List<CompletableFuture<Void>> begun = IntStream.range(
                                 first, Math.min(nights, first + NIGHTS_AN_EPISODE))
                         .mapToObj(clients::begin)

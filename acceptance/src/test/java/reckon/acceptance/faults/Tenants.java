@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.client.Client;
 import reckon.net.Credentials;
@@ -22,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Two projects, each with a token of its own, that work through all episodes. Their books have the same SQL, keys, series, index
  * and shipments as each other's and as those outside, so whatever crosses a border is refused, left out or billed twice. They
- * prepare each delivery before they submit it, and between books they run costly nights, which have checkpoints.
+ * prepare each delivery before they submit it, and between books they may run costly nights, which have checkpoints.
  */
 final class Tenants {
     private static final List<String> PROJECTS = List.of("acme", "globex");
@@ -35,16 +34,17 @@ final class Tenants {
     private final AtomicInteger prepared = new AtomicInteger();
     private final Set<String> costly = ConcurrentHashMap.newKeySet();
     private volatile boolean hasPrepared;
+    private volatile boolean hasCostlyNights;
     private volatile boolean stopped;
 
     /** They must have been declared. */
     Tenants(Trial trial, Random random) {
         this.trial = trial;
         deliveries = new Deliveries(trial.folder, trial.input, Optional.empty());
-        loops = IntStream.range(0, PROJECTS.size())
-                .mapToObj(place -> {
+        loops = PROJECTS.stream()
+                .map(project -> {
                     Random own = new Random(random.nextLong());
-                    return Wait.inBackground(() -> work(place, own));
+                    return Wait.inBackground(() -> work(project + "/", own));
                 })
                 .toList();
     }
@@ -79,6 +79,10 @@ final class Tenants {
         return new Credentials(trial.folder.resolve("credentials-" + project));
     }
 
+    void addCostlyNights() {
+        hasCostlyNights = true;
+    }
+
     /** They send no further job, even in the middle of a book. */
     void stop() {
         stopped = true;
@@ -110,15 +114,12 @@ final class Tenants {
         return status.path("runs").valueStream().map(run -> run.path("key").asString()).toList();
     }
 
-    /** While one project has a book, the other begins with a costly night. */
-    private void work(int place, Random random) {
-        String prefix = PROJECTS.get(place) + "/";
-        for (int turn = place; turn == place || !stopped; turn++) {
-            if (turn % 2 == 0) {
-                Book.Story story = Book.Story.values()[random.nextInt(Book.Story.values().length)];
-                new Book(trial, turn / 2, random, prefix, deliveries, this::prepare).play(story);
-            } else {
-                weigh(prefix + "costly-" + turn / 2, turn / 2, random);
+    private void work(String prefix, Random random) {
+        for (int number = 0; number == 0 || !stopped; number++) {
+            Book.Story story = Book.Story.values()[random.nextInt(Book.Story.values().length)];
+            new Book(trial, number, random, prefix, deliveries, this::prepare).play(story);
+            if (hasCostlyNights && !stopped) {
+                weigh(prefix + "costly-" + number, number, random);
             }
         }
     }

@@ -77,12 +77,16 @@ public final class Replanning implements Chores.Chore {
             return;
         }
         PipelineRequest request = null;
+        boolean needsWorkersDisks = false;
         try {
             request = run.isUnplanned()
                     ? Unplanned.decode(execution.plan()).request()
                     : AdmittedPlan.requestOf(execution.plan());
-
-            majority.require(new Command.Replan(run.id(), term, planOf(run, execution, request)));
+            needsWorkersDisks = request.inputOnWorkers();
+            Command.Admit plan = planOf(run, execution, request);
+            // All input has been found, so no machine that returns can change the ledger's answer.
+            needsWorkersDisks = false;
+            majority.require(new Command.Replan(run.id(), term, plan));
         } catch (NotLeaderException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -94,7 +98,7 @@ public final class Replanning implements Chores.Chore {
             boolean isHeld = request != null && !run.state().isCommitted() && holds.isHeldAtItsTurn(request, e);
             if (isHeld
                     ? !tries.since().isTooLong(System.currentTimeMillis())
-                    : tries.failed().incrementAndGet() < triesAfter(e, request != null && request.inputOnWorkers())) {
+                    : tries.failed().incrementAndGet() < triesAfter(e, needsWorkersDisks)) {
                 throw e;
             }
             String error = e instanceof ReckonException known ? known.getMessage() : e.toString();
