@@ -1,9 +1,7 @@
 package reckon.acceptance.faults;
 
-import java.io.InputStream;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +13,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -165,13 +165,16 @@ final class Bucket implements Shelves {
     /** Each object of stored work, as what changes its bytes. It is deleted if none are left. */
     List<Consumer<UnaryOperator<byte[]>>> storedWork() {
         return store.list(NAME, "warehouse.work/").stream()
-                .<Consumer<UnaryOperator<byte[]>>>map(object -> change -> store.parse(object.address(), InputStream::readAllBytes).map(change).ifPresent(bytes -> {
-                    if (bytes.length == 0) {
-                        store.delete(object.address());
-                    } else {
-                        store.put(object.address(), bytes);
-                    }
-                }))
+                .<Consumer<UnaryOperator<byte[]>>>map(object ->
+                        change -> store.parse(object.address(), InputStream::readAllBytes)
+                                .map(change)
+                                .ifPresent(bytes -> {
+                                    if (bytes.length == 0) {
+                                        store.delete(object.address());
+                                    } else {
+                                        store.put(object.address(), bytes);
+                                    }
+                                }))
                 .toList();
     }
 

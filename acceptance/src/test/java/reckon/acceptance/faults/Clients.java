@@ -1,7 +1,5 @@
 package reckon.acceptance.faults;
 
-import java.util.concurrent.ConcurrentHashMap;
-import reckon.net.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +22,7 @@ import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
+import reckon.net.Credentials;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
@@ -235,7 +235,9 @@ final class Clients implements AutoCloseable {
     /** The books of projects are always in a shared folder, so that every cluster has something to prepare. */
     private boolean isOnWorkers(Job job) {
         return job.order().isPresent()
-                ? cluster.disks.isPresent() && job.pipeline() != Pipeline.ROLL_UP && job.prefix().isEmpty()
+                ? cluster.disks.isPresent()
+                        && job.pipeline() != Pipeline.ROLL_UP
+                        && job.prefix().isEmpty()
                 : cluster.setup.ownDisks() && cluster.gateways.isEmpty();
     }
 

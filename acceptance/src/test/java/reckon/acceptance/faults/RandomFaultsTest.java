@@ -1,6 +1,5 @@
 package reckon.acceptance.faults;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -104,7 +104,9 @@ class RandomFaultsTest {
                     reused,
                     resumed,
                     spoilt,
-                    HistoryCheck.jobsOf(events).values().stream().filter(job -> !job.prefix().isEmpty()).count(),
+                    HistoryCheck.jobsOf(events).values().stream()
+                            .filter(job -> !job.prefix().isEmpty())
+                            .count(),
                     runsStruck(events),
                     keysSentInOutages(events),
                     failures(events),

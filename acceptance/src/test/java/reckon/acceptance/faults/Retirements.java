@@ -61,7 +61,8 @@ final class Retirements {
                 .valueStream()
                 .flatMap(JsonNode::valueStream)
                 .map(JsonNode::asString)
-                .forEach(location -> copy(location, copies.resolve(Shelves.folderOf(key)).resolve(Shelves.nameOf(location))));
+                .forEach(location ->
+                        copy(location, copies.resolve(Shelves.folderOf(key)).resolve(Shelves.nameOf(location))));
     }
 
     private void copy(String location, Path copy) {

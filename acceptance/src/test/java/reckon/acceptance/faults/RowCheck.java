@@ -1,6 +1,5 @@
 package reckon.acceptance.faults;
 
-import java.util.TreeMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +74,9 @@ final class RowCheck {
             if (series.substring(0, series.indexOf('/') + 1).equals(job.prefix())) {
                 drawn.put(job.shortName(series), numbers);
             } else {
-                violations.add(new Violation(Violation.Promise.NEVER_CHANGES_OR_REPEATS, job.key() + " drew from " + series + ", which is not its project's"));
+                violations.add(new Violation(
+                        Violation.Promise.NEVER_CHANGES_OR_REPEATS,
+                        job.key() + " drew from " + series + ", which is not its project's"));
             }
         });
         return drawn;

@@ -42,7 +42,9 @@ final class StoredWorkFaults {
         while (!stopped) {
             trial.clients.requireOpen();
             try {
-                objects().stream().filter(_ -> random.nextInt(ONE_OBJECT_IN) == 0).forEach(object -> object.accept(this::spoil));
+                objects().stream()
+                        .filter(_ -> random.nextInt(ONE_OBJECT_IN) == 0)
+                        .forEach(object -> object.accept(this::spoil));
             } catch (ReckonException storeIsAway) {
                 // The next round finds it again.
             }
@@ -52,9 +54,12 @@ final class StoredWorkFaults {
     }
 
     private List<Consumer<UnaryOperator<byte[]>>> objects() {
-        return trial.cluster.bucket.map(Bucket::storedWork).orElseGet(() -> LiveFiles.under(trial.cluster.storedWork())
-                .<Consumer<UnaryOperator<byte[]>>>map(file -> change -> rewrite(file, change))
-                .toList());
+        return trial.cluster
+                .bucket
+                .map(Bucket::storedWork)
+                .orElseGet(() -> LiveFiles.under(trial.cluster.storedWork())
+                        .<Consumer<UnaryOperator<byte[]>>>map(file -> change -> rewrite(file, change))
+                        .toList());
     }
 
     private byte[] spoil(byte[] bytes) {

@@ -96,7 +96,9 @@ final class Tenants {
             Client own = trial.cluster.client(Wait.LIMIT, trial.cluster.coordinators, credentialsOf(trial, project));
             assertThat(keysIn(own.get("/v1/status").orElseThrow()))
                     .allMatch(key -> key.startsWith(project + "/"))
-                    .containsAll(all.stream().filter(key -> key.startsWith(project + "/")).toList());
+                    .containsAll(all.stream()
+                            .filter(key -> key.startsWith(project + "/"))
+                            .toList());
         }
         return prepared.get();
     }
@@ -111,7 +113,10 @@ final class Tenants {
     }
 
     private static List<String> keysIn(JsonNode status) {
-        return status.path("runs").valueStream().map(run -> run.path("key").asString()).toList();
+        return status.path("runs")
+                .valueStream()
+                .map(run -> run.path("key").asString())
+                .toList();
     }
 
     private void work(String prefix, Random random) {
@@ -139,7 +144,9 @@ final class Tenants {
             Wait.millis(PAUSE_MILLIS);
             return false;
         }
-        assertThat(found.get().path("problems")).as("the problems of %s", job.key()).isEmpty();
+        assertThat(found.get().path("problems"))
+                .as("the problems of %s", job.key())
+                .isEmpty();
         prepared.addAndGet(found.get().path("new_files").asInt());
         if (found.get().path("prepared_files").asInt() > 0) {
             hasPrepared = true;
@@ -158,7 +165,9 @@ final class Tenants {
             var _ = trial.clients.cancel(key);
         }
         if (first.result().path("state").asString().equals("failed") && !stopped) {
-            Job edited = Job.of(key, Pipeline.SALTED_EDITED).named(key, key + "-edited").numbering(salt);
+            Job edited = Job.of(key, Pipeline.SALTED_EDITED)
+                    .named(key, key + "-edited")
+                    .numbering(salt);
             var _ = trial.clients.settle(edited, trial.input, trial.cluster.coordinators);
         }
     }
