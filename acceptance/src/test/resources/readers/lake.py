@@ -117,6 +117,15 @@ def scan(catalog: str, name: str, condition: str, tag: str) -> list[str]:
     return shown(rows.to_arrow().to_pylist())
 
 
+def planned(catalog: str, name: str, condition: str) -> list[str]:
+    """How many files pyiceberg would open, and how many Spark would."""
+    ours = catalogs[catalog].load_table(name).scan(row_filter=condition).plan_files()
+    query = spark.sql(f"SELECT * FROM {catalog}.{name} WHERE {condition}")._jdf.queryExecution()
+    metrics = query.executedPlan().collectLeaves().head().metrics()
+    query.toRdd().count()
+    return [str(len(list(ours))), str(metrics.apply("resultDataFiles").value())]
+
+
 def pinned(catalog: str, namespace: str) -> list[str]:
     return [catalogs[catalog].load_namespace_properties(namespace)["pinned"]]
 

@@ -1,5 +1,11 @@
 package reckon.task;
 
+import reckon.plan.Partitioning;
+import java.util.function.Function;
+import reckon.plan.Lists;
+import reckon.input.Parallel;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,8 +20,13 @@ import reckon.warehouse.Staging;
  * @param report without the files
  */
 public record Computed(TaskReport report, List<Written> files) implements AutoCloseable {
+    /** Only a partitioned table gives a task more, and those are small, so that their time is the store's delay. */
+    private static final int FILES_IN_TURN = 16;
+
+    private static final int MOST_AT_ONCE = 16;
+
     /** @param checksum the CRC32C of the bytes on their way to the disk */
-    public record Written(Staging.File file, long rows, int checksum) {
+    public record Written(Staging.File file, long rows, int checksum, List<Partitioning.Value> partition) {
         TaskReport.OutputFile store(BooleanSupplier mayRepeat) {
             TaskReport.OutputFile stored = file.finish(rows, mayRepeat);
             if (!Objects.equals(stored.checksum(), checksum)) {
@@ -23,7 +34,7 @@ public record Computed(TaskReport report, List<Written> files) implements AutoCl
                         ReckonException.Kind.TRANSIENT,
                         file.path() + " does not hold what was written to it. Check that disk.");
             }
-            return stored;
+            return stored.in(partition);
         }
     }
 
@@ -34,9 +45,9 @@ public record Computed(TaskReport report, List<Written> files) implements AutoCl
      */
     public TaskReport store(BooleanSupplier mayRepeat) {
         try (this) {
-            List<TaskReport.OutputFile> stored = new ArrayList<>();
-            files.forEach(written -> stored.add(written.store(mayRepeat)));
-            return report.withFiles(stored);
+            int atOnce = Math.min(MOST_AT_ONCE, Math.ceilDiv(files.size(), FILES_IN_TURN));
+            Function<Written, TaskReport.OutputFile> store = written -> written.store(mayRepeat);
+            return report.withFiles(atOnce > 1 ? Parallel.map(files, atOnce, store) : Lists.map(files, store));
         }
     }
 

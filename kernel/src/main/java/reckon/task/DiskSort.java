@@ -22,7 +22,23 @@ record DiskSort(Task task, Rel.Window rel) {
     private static final long MOST_BATCH_BYTES = 1 << 20;
 
     HeldRows sort(BatchStream rows) {
-        Queue<HeldRows> runs = sortedRuns(rows);
+        Queue<HeldRows> runs = new ArrayDeque<>();
+        runs.add(written(lastRun(rows, runs)));
+        return merged(runs);
+    }
+
+    /** For one reader, and rows that may fit after all. */
+    BatchStream sortOnce(BatchStream rows) {
+        Queue<HeldRows> runs = new ArrayDeque<>();
+        BatchStream last = lastRun(rows, runs);
+        if (runs.isEmpty()) {
+            return last;
+        }
+        runs.add(written(last));
+        return merged(runs).take();
+    }
+
+    private HeldRows merged(Queue<HeldRows> runs) {
         while (runs.size() > 1) {
             List<BatchStream> some = new ArrayList<>();
             // The last merge should be a full one, so that fewer rows are written again before it.
@@ -34,10 +50,10 @@ record DiskSort(Task task, Rel.Window rel) {
         return runs.remove();
     }
 
-    private Queue<HeldRows> sortedRuns(BatchStream rows) {
+    /** Adds all runs but the last, which is still in memory. */
+    private BatchStream lastRun(BatchStream rows, Queue<HeldRows> runs) {
 
         Rel.Window onlySorts = new Rel.Window(rel.input(), rel.keys(), rel.orderBy(), rel.ties(), List.of());
-        Queue<HeldRows> runs = new ArrayDeque<>();
         MemoryBudget.Share share = task.budget().share();
         Window sorter = new Window(onlySorts);
         BatchStream unsorted = cut(rows);
@@ -48,9 +64,7 @@ record DiskSort(Task task, Rel.Window rel) {
                 sorter = new Window(onlySorts);
             }
         }
-        runs.add(written(sorter.finish()));
-        share.release();
-        return runs;
+        return Streams.atEnd(sorter.finish(), share::release);
     }
 
     private HeldRows written(BatchStream rows) {

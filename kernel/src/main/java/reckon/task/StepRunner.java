@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -140,11 +141,14 @@ final class StepRunner {
                 .findFirst()
                 .orElseThrow();
         Staging staging = Staging.open(task.attempt().run(), task.slot().scratch());
-        var parts = new FileParts(first, rows, staging.fileBytes());
-        for (int turn = task.attempt().task(); parts.hasMore(); turn++) {
-            Staging.File file = staging.create(name, task.attempt().name(), turn);
-            created.add(file);
-            files.add(TableFiles.write(task, table, parts, file));
-        }
+        BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
+        PartitionedRows.forEach(task, table, all, (partition, own) -> {
+            var parts = new FileParts(Objects.requireNonNull(own.next()), own, staging.fileBytes());
+            while (parts.hasMore()) {
+                Staging.File file = staging.create(name, task.attempt().name(), task.attempt().task() + created.size());
+                created.add(file);
+                files.add(TableFiles.write(task, table, parts, file, partition));
+            }
+        });
     }
 }

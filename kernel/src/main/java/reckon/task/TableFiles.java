@@ -1,5 +1,7 @@
 package reckon.task;
 
+import reckon.plan.Partitioning;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -57,14 +59,14 @@ public final class TableFiles {
         }
     }
 
-    static Computed.Written write(Task task, StagePlan.Table table, FileParts rows, Staging.File file) {
+    static Computed.Written write(Task task, StagePlan.Table table, FileParts rows, Staging.File file, List<Partitioning.Value> partition) {
         try (CheckedOutputStream out = new CheckedOutputStream(
                 Files.newOutputStream(file.path(), StandardOpenOption.CREATE_NEW), new CRC32C())) {
             String runId = task.attempt().run().runId();
             long count = ParquetWriter.supports(table.columns())
                     ? writeFlat(task, table, rows, out)
                     : copyThroughPipe(task.slot(), runId, table, rows, out);
-            return new Computed.Written(file, count, (int) out.getChecksum().getValue());
+            return new Computed.Written(file, count, (int) out.getChecksum().getValue(), partition);
         } catch (IOException e) {
             throw ReckonException.of("write " + file.path(), e);
         }

@@ -1,5 +1,7 @@
 package reckon.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import reckon.plan.Partitioning;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -75,7 +77,7 @@ record CoordinatorApi(
                                     TreeMap::new,
                                     Collectors.mapping(TaskReport.OutputFile::location, Collectors.toList()))),
                     files.stream()
-                            .map(file -> new OutputPart(file.table(), file.location(), file.rows(), file.checksum()))
+                            .map(file -> new OutputPart(file.table(), file.location(), file.rows(), file.checksum(), file.partition()))
                             .toList(),
                     notice);
         }
@@ -86,7 +88,8 @@ record CoordinatorApi(
             String table,
             String location,
             long rows,
-            @Nullable Integer crc32c) {}
+            @Nullable Integer crc32c,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Partitioning.Value> partition) {}
 
     private record SeriesStart(@Nullable Long last) {}
 

@@ -1,5 +1,7 @@
 package reckon.plan;
 
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -33,10 +35,19 @@ public record Pipeline(
      * One statement, or a part of one that is read twice. The names of an output's columns are those of its body.
      *
      * @param line where its statement starts, from 1
+     * @param partitionedBy the names of an output's columns of which each file holds one value
      */
-    public record Step(String name, Role role, Rel body, int line) {
+    public record Step(String name, Role role, Rel body, int line, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionedBy) {
+        public Step {
+            partitionedBy = Objects.requireNonNullElse(partitionedBy, List.of());
+        }
+
+        public Step(String name, Role role, Rel body, int line) {
+            this(name, role, body, line, List.of());
+        }
+
         public Step withBody(Rel newBody) {
-            return new Step(name, role, newBody, line);
+            return new Step(name, role, newBody, line, partitionedBy);
         }
     }
 

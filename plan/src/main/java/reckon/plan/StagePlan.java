@@ -1,5 +1,7 @@
 package reckon.plan;
 
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -20,7 +22,27 @@ public record StagePlan(
      */
     public record Agreement(String name, int stage, boolean choice) {}
 
-    public record Table(String name, List<Column> columns) {}
+    /** @param partitionedBy as in {@link Pipeline.Step} */
+    public record Table(
+            String name, List<Column> columns, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionedBy) {
+        public Table {
+            partitionedBy = Objects.requireNonNullElse(partitionedBy, List.of());
+        }
+
+        public Table(String name, List<Column> columns) {
+            this(name, columns, List.of());
+        }
+
+        public static Table of(Pipeline.Step output) {
+            return new Table(output.name(), output.body().columns(), output.partitionedBy());
+        }
+
+        public List<Column> partitionColumns() {
+            return partitionedBy.stream()
+                    .flatMap(wanted -> columns.stream().filter(column -> column.name().equals(wanted)))
+                    .toList();
+        }
+    }
 
     /** Whether attempts of the stage can differ, so that a round fixes which of them count. */
     public boolean makesChoice(int stage) {

@@ -1,5 +1,8 @@
 package reckon.plan;
 
+import java.util.Map;
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ public record TaskReport(
      * @param writtenMillis the time that its folder had for it
      * @param version the ETag that an object store gave it; null in a folder and up to stored format 3
      * @param outline null up to stored format 3
+     * @param partition in a partitioned table, the one value that each of those columns has here, in their declared order.
      */
     public record OutputFile(
             String table,
@@ -58,14 +62,24 @@ public record TaskReport(
             @Nullable Integer checksum,
             @Nullable Long writtenMillis,
             @Nullable String version,
-            @Nullable FileOutline outline) {
+            @Nullable FileOutline outline,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Partitioning.Value> partition) {
+        public OutputFile {
+            partition = Objects.requireNonNullElse(partition, List.of());
+        }
+
         public OutputFile(String table, String location, long rows, long bytes) {
-            this(table, location, rows, bytes, null, null, null, null, null);
+            this(table, location, rows, bytes, null, null, null, null, null, List.of());
         }
 
         public OutputFile at(String newLocation) {
             return new OutputFile(
-                    table, newLocation, rows, bytes, tailChecksum, checksum, writtenMillis, version, outline);
+                    table, newLocation, rows, bytes, tailChecksum, checksum, writtenMillis, version, outline, partition);
+        }
+
+        public OutputFile in(List<Partitioning.Value> values) {
+            return new OutputFile(
+                    table, location, rows, bytes, tailChecksum, checksum, writtenMillis, version, outline, values);
         }
     }
 

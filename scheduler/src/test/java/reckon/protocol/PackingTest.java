@@ -1,5 +1,6 @@
 package reckon.protocol;
 
+import reckon.plan.Partitioning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,7 +44,7 @@ class PackingTest {
                                                             -1,
                                                             2,
                                                             List.of(3L),
-                                                            List.of(new Span("c", true, "a", "b"))))),
+                                                            List.of(new Span("c", true, "a", "b"))), List.of(new Partitioning.Value("c", null)))),
                                     List.of()),
                             new long[] {Long.MIN_VALUE, 63, 64, -64, -65},
                             new long[0],

@@ -1,5 +1,7 @@
 package reckon.warehouse;
 
+import java.util.List;
+import java.util.Map;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +46,7 @@ public final class Tail {
                     (int) in.getChecksum().getValue(),
                     Files.getLastModifiedTime(file).toMillis(),
                     version,
-                    Outlines.of(file).orElse(null));
+                    Outlines.of(file).orElse(null), List.of());
         }
     }
 }

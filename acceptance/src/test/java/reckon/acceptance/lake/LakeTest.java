@@ -19,6 +19,9 @@ class LakeTest {
     class Nights extends ServedNightsCases {}
 
     @Nested
+    class Partitions extends PartitionedCases {}
+
+    @Nested
     class Polling extends PollingCases {}
 
     @Nested

@@ -36,13 +36,13 @@ final class Fields {
     /** How one run has a field. */
     private record Use(String run, String name, reckon.plan.Type type) {}
 
-    private final History history;
+    private final List<History.TableLayout> layouts;
     private final Node root = new Node(0);
     private int lastId = RUN_KEY.fieldId();
 
-    Fields(History history, String table) {
-        this.history = history;
-        for (History.TableLayout layout : history.layouts()) {
+    Fields(List<History.TableLayout> layouts, String table) {
+        this.layouts = layouts;
+        for (History.TableLayout layout : layouts) {
             if (History.fold(layout.table()).equals(table)) {
                 add(root, new Use("", "", layout.row()));
             }
@@ -69,6 +69,17 @@ final class Fields {
         return children;
     }
 
+    /** Those of a layout's columns that have a served type and are not nested, as its own files have them. */
+    List<NestedField> flatColumnsOf(History.TableLayout layout) {
+        return childrenOf(new Use("", "", layout.row())).stream()
+                .flatMap(use -> ServedTypes.of(use.type).map(type -> optional(idOf(use.name), use.name, type)).stream())
+                .toList();
+    }
+
+    int idOf(String column) {
+        return Objects.requireNonNull(root.children.get(History.fold(column))).id;
+    }
+
     int lastId() {
         return lastId;
     }
@@ -90,7 +101,7 @@ final class Fields {
             rows.computeIfAbsent(
                     share.part().layout(),
                     layout -> new Use(
-                            share.run().key(), "", history.layouts().get(layout).row()));
+                            share.run().key(), "", layouts.get(layout).row()));
         }
         for (Use row : rows.values()) {
             if (childrenOf(row).stream()

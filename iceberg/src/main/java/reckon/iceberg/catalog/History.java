@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +24,7 @@ import reckon.plan.Type;
  * @param layouts every one that it has met, in that order, from which the field ids follow
  */
 record History(String place, List<Snapshot> snapshots, List<Member> runs, List<TableLayout> layouts) {
-    static final StoredFormat FORMAT = new StoredFormat(1);
+    static final StoredFormat FORMAT = new StoredFormat(2, 1);
 
     /** Each has a list of all of its runs for each table. */
     static final int KEPT_SNAPSHOTS = 100;
@@ -59,11 +60,24 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
      * One table of one run.
      *
      * @param layout its index among the history's
+     * @param partitions for each column that its layout is partitioned by, or else none
      */
-    record Part(int layout, int files, long rows, long bytes, String manifest, long manifestBytes) {}
+    record Part(
+            int layout, int files, long rows, long bytes, String manifest, long manifestBytes, List<Extent> partitions) {
+        Part {
+            partitions = Objects.requireNonNullElse(partitions, List.of());
+        }
+    }
+
+    /** The values of one column in a part. The ends are in Iceberg's binary form, as Base64, and absent if all are NULL. */
+    record Extent(boolean hasNull, @Nullable String least, @Nullable String greatest) {}
 
     /** @param row a STRUCT of the columns */
-    record TableLayout(String table, Type row) {}
+    record TableLayout(String table, Type row, List<String> partitionedBy) {
+        TableLayout {
+            partitionedBy = Objects.requireNonNullElse(partitionedBy, List.of());
+        }
+    }
 
     /** A run with its part of one table. */
     record Share(Member run, Part part) {}
@@ -80,6 +94,10 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
     /** As in SQL, names of tables and columns match whatever their case. */
     static String fold(String name) {
         return name.toLowerCase(Locale.ROOT);
+    }
+
+    TableLayout layoutOf(Share share) {
+        return layouts.get(share.part.layout);
     }
 
     Snapshot current() {

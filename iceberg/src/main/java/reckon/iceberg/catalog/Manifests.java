@@ -1,5 +1,9 @@
 package reckon.iceberg.catalog;
 
+import reckon.plan.Lists;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.util.ByteBuffers;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -37,10 +41,6 @@ import reckon.warehouse.Records;
 /** Iceberg's Avro files: a manifest for each run and table, and a list of those for each snapshot and table. */
 final class Manifests {
     static final int FORMAT_VERSION = 2;
-    static final PartitionSpec BY_RUN = PartitionSpec.builderFor(new Schema(Fields.RUN_KEY))
-            .identity(Fields.RUN_KEY.name())
-            .build();
-
     private static final org.apache.avro.Schema LIST_ENTRY =
             AvroSchemaUtil.convert(ManifestFile.schema(), "manifest_file");
 
@@ -61,25 +61,33 @@ final class Manifests {
         return snapshot.prefix() + "-list-" + UUID.nameUUIDFromBytes(table.getBytes(UTF_8)) + ".avro";
     }
 
-    /** Its entries name no snapshot, and so take the one that each list gives. */
-    static byte[] manifest(String key, List<OutputFile> files) {
-        PartitionData partition = new PartitionData(BY_RUN.partitionType());
-        partition.set(0, key);
-        InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
-        try (ManifestWriter<DataFile> writer = ManifestFiles.write(FORMAT_VERSION, BY_RUN, out, null)) {
-            for (OutputFile file : files) {
-                writer.add(DataFiles.builder(BY_RUN)
-                        .withPath(uriOf(file.location()))
-                        .withFormat(FileFormat.PARQUET)
-                        .withPartition(partition)
-                        .withRecordCount(file.rows())
-                        .withFileSizeInBytes(file.bytes())
-                        .build());
-            }
+    /**
+     * Its entries name no snapshot, and so take the one that each list gives.
+     *
+     * @return the extents of the spec's columns, but for the run's key. There are none unless all may have bounds.
+     */
+    static List<History.Extent> write(DataEntries entries, List<OutputFile> files, InMemoryOutputFile out) {
+        ManifestWriter<DataFile> writer = ManifestFiles.write(FORMAT_VERSION, entries.spec(), out, null);
+        try (writer) {
+            files.forEach(file -> writer.add(entries.of(file)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return out.toByteArray();
+        if (!entries.spec().partitionType().fields().stream().allMatch(field -> DataEntries.mayHaveBounds(field.type()))) {
+            return List.of();
+        }
+        return writer.toManifestFile().partitions().stream()
+                .skip(1)
+                .map(field -> new History.Extent(field.containsNull(), textOf(field.lowerBound()), textOf(field.upperBound())))
+                .toList();
+    }
+
+    private static @Nullable String textOf(@Nullable ByteBuffer end) {
+        return end == null ? null : Base64.getEncoder().encodeToString(ByteBuffers.toByteArray(end));
+    }
+
+    private static @Nullable ByteBuffer bytesOf(@Nullable String end) {
+        return end == null ? null : ByteBuffer.wrap(Base64.getDecoder().decode(end));
     }
 
     /** As releases up to 0.11.0 wrote it. A reader of changes then skips its files wherever a list gives another snapshot. */
@@ -110,14 +118,20 @@ final class Manifests {
     }
 
     /** The library writes one only as a part of a commit, for which it draws the snapshot's id itself. */
-    static byte[] list(History.Snapshot snapshot, List<History.Share> shares, Records folder) {
+    static byte[] list(History history, History.Snapshot snapshot, String table, Records folder) {
+        Specs specs = new Specs(history.layouts(), table, new Fields(history.layouts(), table));
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(LIST_ENTRY))) {
             writer.setCodec(CodecFactory.deflateCodec(1))
                     .setMeta("format-version", FORMAT_VERSION)
                     .create(LIST_ENTRY, out);
-            for (History.Share share : shares) {
-                writer.append(entryOf(snapshot, share.run(), share.part(), folder));
+            for (History.Share share : history.sharesOf(table, snapshot)) {
+                History.TableLayout layout = history.layoutOf(share);
+                GenericRecord entry = entryOf(snapshot, share.run(), share.part(), specs.idOf(layout), folder);
+                if (share.part().partitions().size() == layout.partitionedBy().size()) {
+                    entry.put(ManifestFile.PARTITION_SUMMARIES.name(), summariesOf(share));
+                }
+                writer.append(entry);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -125,13 +139,20 @@ final class Manifests {
         return out.toByteArray();
     }
 
+    private static List<GenericPartitionFieldSummary> summariesOf(History.Share share) {
+        ByteBuffer key = ByteBuffer.wrap(share.run().key().getBytes(UTF_8));
+        return Lists.join(
+                List.of(new GenericPartitionFieldSummary(false, false, key, key)),
+                Lists.map(share.part().partitions(), extent -> new GenericPartitionFieldSummary(
+                        extent.hasNull(), false, bytesOf(extent.least()), bytesOf(extent.greatest()))));
+    }
+
     private static GenericRecord entryOf(
-            History.Snapshot snapshot, History.Member run, History.Part part, Records folder) {
-        ByteBuffer key = ByteBuffer.wrap(run.key().getBytes(UTF_8));
+            History.Snapshot snapshot, History.Member run, History.Part part, int spec, Records folder) {
         return new GenericRecordBuilder(LIST_ENTRY)
                 .set(ManifestFile.PATH.name(), uriOf(folder.locationOf(part.manifest())))
                 .set(ManifestFile.LENGTH.name(), part.manifestBytes())
-                .set(ManifestFile.SPEC_ID.name(), BY_RUN.specId())
+                .set(ManifestFile.SPEC_ID.name(), spec)
                 .set(ManifestFile.MANIFEST_CONTENT.name(), 0)
                 .set(ManifestFile.SEQUENCE_NUMBER.name(), run.addedBy())
                 .set(ManifestFile.MIN_SEQUENCE_NUMBER.name(), run.addedBy())
@@ -142,9 +163,6 @@ final class Manifests {
                 .set(ManifestFile.ADDED_ROWS_COUNT.name(), part.rows())
                 .set(ManifestFile.EXISTING_ROWS_COUNT.name(), 0L)
                 .set(ManifestFile.DELETED_ROWS_COUNT.name(), 0L)
-                .set(
-                        ManifestFile.PARTITION_SUMMARIES.name(),
-                        List.of(new GenericPartitionFieldSummary(false, false, key, key)))
                 .build();
     }
 }

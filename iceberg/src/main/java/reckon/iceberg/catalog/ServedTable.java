@@ -1,5 +1,7 @@
 package reckon.iceberg.catalog;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ final class ServedTable {
     private final History history;
     private final String table;
     private final Fields fields;
+    private final Specs specs;
+    private final SortedSet<Integer> usedSpecs = new TreeSet<>();
     private final ObjectNode metadata = Json.TEXT.createObjectNode();
     private final List<StructType> schemas = new ArrayList<>();
 
@@ -43,7 +47,8 @@ final class ServedTable {
         this.log = log;
         this.history = history;
         this.table = table;
-        fields = new Fields(history, table);
+        fields = new Fields(history.layouts(), table);
+        specs = new Specs(history.layouts(), table, fields);
     }
 
     /** Throws {@link RefusedTable}. */
@@ -75,10 +80,9 @@ final class ServedTable {
                 .put("last-sequence-number", current.id())
                 .put("last-updated-ms", current.id())
                 .put("last-column-id", fields.lastId())
-                .put("default-spec-id", Manifests.BY_RUN.specId())
-                .put("last-partition-id", Manifests.BY_RUN.fields().getLast().fieldId())
+                .put("default-spec-id", latestSpec(history.sharesOf(table, current)))
+                .put("last-partition-id", specs.lastFieldId())
                 .put("default-sort-order-id", SortOrder.unsorted().orderId());
-        append("partition-specs", PartitionSpecParser.toJson(Manifests.BY_RUN));
         append("sort-orders", SortOrderParser.toJson(SortOrder.unsorted()));
         metadata.putObject("properties")
                 .put(TableProperties.GC_ENABLED, "false")
@@ -94,12 +98,25 @@ final class ServedTable {
                 previous = snapshot.version();
             }
         }
+        usedSpecs.forEach(spec -> metadata.withArrayProperty("partition-specs").add(specs.jsonOf(spec, schema)));
         metadata.put("current-schema-id", idOf(schema));
         // Java's readers refresh only when this changes, and Spark's lists of snapshots need a file that exists.
         return Json.TEXT
                 .createObjectNode()
                 .put("metadata-location", listOf(current))
                 .set("metadata", metadata);
+    }
+
+    private int specOf(History.Share share) {
+        return specs.idOf(history.layoutOf(share));
+    }
+
+    /** A night without rows does not show how it was partitioned. */
+    private int latestSpec(List<History.Share> shares) {
+        return specOf(shares.reversed().stream()
+                .filter(share -> share.part().files() > 0)
+                .findFirst()
+                .orElse(shares.getLast()));
     }
 
     private boolean addIfReadable(History.Snapshot snapshot, Schema current) {
@@ -110,9 +127,13 @@ final class ServedTable {
         } catch (RefusedTable e) {
             return false;
         }
-        if (shares.isEmpty() || !Fields.evolves(schema, current)) {
+        List<Integer> used = Lists.distinct(Lists.map(shares, this::specOf));
+        if (shares.isEmpty()
+                || !Fields.evolves(schema, current)
+                || !used.stream().allMatch(spec -> specs.fits(spec, current))) {
             return false;
         }
+        usedSpecs.addAll(used);
         ObjectNode entry = metadata.withArrayProperty("snapshots")
                 .addObject()
                 .put("snapshot-id", snapshot.id())

@@ -1,5 +1,7 @@
 package reckon.iceberg.catalog;
 
+import reckon.plan.Partitioning;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 AT_ONCE,
                 table -> folder.create(
                         Manifests.listName(snapshot, table),
-                        Manifests.list(snapshot, history.sharesOf(table, snapshot), folder)));
+                        Manifests.list(history, snapshot, table, folder)));
     }
 
     /** The same snapshots in new files, of which no manifest {@linkplain Manifests#namesSnapshot names a snapshot}. */
@@ -79,7 +81,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
             var _ = folder.create(name, manifest);
             parts.put(
                     table,
-                    new History.Part(part.layout(), part.files(), part.rows(), part.bytes(), name, manifest.length));
+                    new History.Part(part.layout(), part.files(), part.rows(), part.bytes(), name, manifest.length, part.partitions()));
         });
         return new History.Member(run.id(), run.key(), run.addedBy(), run.removedBy(), parts);
     }
@@ -92,10 +94,16 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 file -> file.written().table())) {
             PublishedFile first = files.getFirst();
             tables.add(new Table(
-                    new History.TableLayout(first.written().table(), columns.of(first)),
+                    new History.TableLayout(first.written().table(), columns.of(first), partitionColumnsOf(first.written())),
                     Lists.filter(Lists.map(files, PublishedFile::written), file -> file.rows() > 0)));
         }
         return new NewRun(runId, key, tables);
+    }
+
+    /** A table with a column that is named like the run's key is refused when it is loaded, and must not stop the others. */
+    private static List<String> partitionColumnsOf(OutputFile file) {
+        return Lists.filter(
+                Lists.map(file.partition(), Partitioning.Value::column), name -> !History.fold(name).equals(Fields.RUN_KEY.name()));
     }
 
     private History.Member add(NewRun run, List<History.TableLayout> layouts) {
@@ -103,7 +111,12 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
         for (Table table : run.tables) {
             String folded = History.fold(table.layout.table());
             String name = Manifests.manifestName(prefix, run.id, folded);
-            byte[] manifest = Manifests.manifest(run.key, table.files);
+            Fields fields = new Fields(layouts, folded);
+            var entries = new DataEntries(
+                    run.key, new Specs(layouts, folded, fields).of(table.layout), fields.flatColumnsOf(table.layout));
+            InMemoryOutputFile out = new InMemoryOutputFile(name);
+            List<History.Extent> partitions = Manifests.write(entries, table.files, out);
+            byte[] manifest = out.toByteArray();
             var _ = folder.create(name, manifest);
             parts.put(
                     folded,
@@ -113,7 +126,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                             table.files.stream().mapToLong(OutputFile::rows).sum(),
                             table.files.stream().mapToLong(OutputFile::bytes).sum(),
                             name,
-                            manifest.length));
+                            manifest.length, partitions));
         }
         return new History.Member(run.id, run.key, id, History.Member.NEVER, parts);
     }

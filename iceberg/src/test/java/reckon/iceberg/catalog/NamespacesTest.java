@@ -224,7 +224,7 @@ class NamespacesTest {
         History history = History.FORMAT.unpack(Files.readAllBytes(samples.resolve("history")), History.class, "");
         assertThat(namespace.pattern()).isEqualTo("night-*");
         assertThat(history.standing()).containsOnly("night-1", "fix");
-        assertThat(new Fields(history, "t")
+        assertThat(new Fields(history.layouts(), "t")
                         .schemaOf(history.sharesOf("t", history.current()))
                         .findField(6)
                         .name())

@@ -103,7 +103,8 @@ public record PublishedFile(String key, String path, OutputFile written) {
                             file.checksumOf(open),
                             entry.modifiedMillis(),
                             null,
-                            null);
+                            null,
+                            written.partition());
                 }
             });
         });

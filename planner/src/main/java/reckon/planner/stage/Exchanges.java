@@ -171,8 +171,7 @@ final class Exchanges {
 
     /** Every task that writes makes a file, so rows that are thinly spread are first brought together. */
     Rows forWriting(Rows rows) {
-        int writers = Math.max(
-                sizing.partitions(rows.count(), graph.bytes(rows)), Math.ceilDiv(rows.tasks(), MOST_TASKS_PER_WRITER));
+        int writers = Math.max(sizing.partitions(rows.count(), graph.bytes(rows)), leastWriters(rows));
         if (rows.tasks() <= writers * RESIZE_FACTOR) {
             return rows;
         }
@@ -185,6 +184,10 @@ final class Exchanges {
                 graph.map(rows, input -> Rel.Project.extend(input, List.of(new Assignment(writer, turn)))),
                 writer,
                 writers);
+    }
+
+    int leastWriters(Rows rows) {
+        return Math.ceilDiv(rows.tasks(), MOST_TASKS_PER_WRITER);
     }
 
     private Rows move(Rows rows, Edge.Routing routing, int partitions) {

@@ -1,5 +1,6 @@
 package reckon.planner.stage;
 
+import reckon.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -72,13 +73,17 @@ final class Placement {
             List<Column> columns = step.body().columns();
             switch (step.role()) {
                 case OUTPUT ->
-                    graph.sink(
-                            isSorted ? rows : exchanges.forWriting(rows), columns, new Stage.Sink.Write(step.name()));
+                    graph.sink(isSorted ? rows : forWriting(step, rows), columns, new Stage.Sink.Write(step.name()));
                 case CHECK -> graph.sink(rows, columns, new Stage.Sink.Discard());
                 case VIEW -> {}
             }
         }
         return List.copyOf(operators);
+    }
+
+    private Rows forWriting(Pipeline.Step output, Rows rows) {
+        List<Column> keys = StagePlan.Table.of(output).partitionColumns();
+        return keys.isEmpty() ? exchanges.forWriting(rows) : new PartitionRanges(context).of(rows, keys);
     }
 
     private List<Pipeline.Step> neededSteps() {

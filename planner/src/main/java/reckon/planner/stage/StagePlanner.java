@@ -159,7 +159,7 @@ public final class StagePlanner {
     private static List<StagePlan.Table> tables(Pipeline pipeline) {
         return pipeline.steps().stream()
                 .filter(step -> step.role() == Pipeline.Role.OUTPUT)
-                .map(step -> new StagePlan.Table(step.name(), step.body().columns()))
+                .map(StagePlan.Table::of)
                 .toList();
     }
 }

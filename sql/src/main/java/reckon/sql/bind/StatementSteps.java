@@ -1,5 +1,6 @@
 package reckon.sql.bind;
 
+import reckon.sql.script.PartitionedBy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -158,6 +159,11 @@ final class StatementSteps {
             Rel visible = new Rel.Project(
                     read.rel(), read.slots().stream().map(Assignment::keep).toList());
             added.add(new Step(name, role, visible, definition.line()));
+        }
+        List<String> partitionedBy = PartitionedBy.among(named.slots(), definition);
+        if (role == Role.OUTPUT) {
+            Step table = added.removeLast();
+            added.add(new Step(table.name(), role, table.body(), table.line(), partitionedBy));
         }
         steps.add(added);
         return shared;

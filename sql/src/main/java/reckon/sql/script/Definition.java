@@ -16,8 +16,14 @@ import tools.jackson.databind.JsonNode;
  *
  * @param columns the names in its column list, if it has one
  * @param body its query, or all that follows a macro's name
+ * @param partitionedBy the names in its PARTITIONED BY, as they are written
  */
-public record Definition(Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line) {
+public record Definition(
+        Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line, List<String> partitionedBy) {
+    public Definition(Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line) {
+        this(kind, name, columns, replaces, body, line, List.of());
+    }
+
     public enum Kind {
         VIEW,
         TEMP_TABLE,
@@ -53,7 +59,7 @@ public record Definition(Kind kind, String name, List<String> columns, boolean r
     public Definition with(JsonNode plan, String query) {
         List<String> columnNames = Lists.map(
                 Nodes.list(plan, "expressions"), column -> HidingMacros.asWritten(Nodes.text(column, "alias")));
-        return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line);
+        return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line, partitionedBy);
     }
 
     public Definition withBody(String text) {
@@ -66,7 +72,7 @@ public record Definition(Kind kind, String name, List<String> columns, boolean r
 
     /** Another statement at the same place in the file. */
     public Definition renamed(String otherName, String text) {
-        return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line);
+        return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line, partitionedBy);
     }
 
     private Fragment inPlaceOfBody(String text) {

@@ -53,6 +53,9 @@ public final class Script {
                 throw new Refusal(first.line(), first.name() + " is a check, so it cannot be replaced");
             }
             definitions.addAll(own);
+            if (!first.partitionedBy().isEmpty()) {
+                definitions.add(PartitionedBy.boundOf(first, statement));
+            }
         }
         if (definitions.size() > Limits.STATEMENTS) {
             throw new Refusal(
@@ -136,11 +139,16 @@ public final class Script {
             return new Definition(kind, name, List.of(), replaces, statement.slice(next, statement.size()), line);
         }
         List<String> columns = statement.at(next).is("(") ? columns() : List.of();
+        List<String> partitionedBy = List.of();
+        if (accept("partitioned") || accept("partition")) {
+            partitionedBy = PartitionedBy.namesIn(statement, next, kind);
+            next = statement.closing(next + 1) + 1;
+        }
         expect("as");
         if (next == statement.size()) {
             throw new Refusal(line, "expected a query after AS");
         }
-        return new Definition(kind, name, columns, replaces, statement.slice(next, statement.size()), line);
+        return new Definition(kind, name, columns, replaces, statement.slice(next, statement.size()), line, partitionedBy);
     }
 
     private boolean isNamedCheck() {
