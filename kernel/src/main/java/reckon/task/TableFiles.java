@@ -38,6 +38,7 @@ import reckon.warehouse.Staging;
 
 /** Writes the Parquet files of output tables. They are closed, but not synced. */
 public final class TableFiles {
+    private static final long LONE_ROW_GROUP_BYTES = 64 << 20;
     private static final int KEYS_A_BLOCK = 4_096;
     private static final long SORTING_BYTES_A_ROW = 48;
 
@@ -45,17 +46,25 @@ public final class TableFiles {
 
     /** The file that stands for a table without rows: it has only the schema. */
     public static void writeEmpty(String runId, StagePlan.Table table, Path file) {
+        var _ = writeAlone(runId, table, () -> null, file);
+    }
+
+    /** Outside any task. Returns the number of rows. */
+    public static long writeAlone(String runId, StagePlan.Table table, BatchStream rows, Path file) {
         if (ParquetWriter.supports(table.columns())) {
             try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-                var _ = new ParquetWriter(table.columns(), out, 0).finish(notesOf(runId));
-                return;
+                ParquetWriter writer = new ParquetWriter(table.columns(), out, LONE_ROW_GROUP_BYTES);
+                for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+                    writer.add(batch);
+                }
+                return writer.finish(notesOf(runId));
             } catch (IOException e) {
                 throw ReckonException.of("write " + file, e);
             }
         }
         Path folder = file.toAbsolutePath().resolveSibling("");
         try (Database database = Database.open(Databases.Settings.reading(List.of(folder)))) {
-            copy(database, runId, table, () -> null, file, 1);
+            return copy(database, runId, table, rows, file, LONE_ROW_GROUP_BYTES);
         }
     }
 

@@ -1,5 +1,6 @@
 package reckon.transfer.extract;
 
+import reckon.plan.Type;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import reckon.transfer.postgres.PostgresColumn;
  *
  * @param label {@code table.column}
  */
-record ExactColumn(String label, PostgresColumn column, String type) {
+record ExactColumn(String label, PostgresColumn column, Type type) {
     private static final int MOST_DIGITS = 38;
 
     /** Empty if it has no such type, and none is declared. */
@@ -24,38 +25,38 @@ record ExactColumn(String label, PostgresColumn column, String type) {
                 .map(type -> new ExactColumn(label, column, type));
     }
 
-    private static @Nullable String typeOf(PostgresColumn column) {
+    private static @Nullable Type typeOf(PostgresColumn column) {
         return switch (column.type()) {
-            case "bool" -> "BOOLEAN";
-            case "int2" -> "SMALLINT";
-            case "int4" -> "INTEGER";
-            case "int8" -> "BIGINT";
-            case "float4" -> "FLOAT";
-            case "float8" -> "DOUBLE";
+            case "bool" -> Type.BOOLEAN;
+            case "int2" -> Type.of(Type.Kind.SMALLINT);
+            case "int4" -> Type.INTEGER;
+            case "int8" -> Type.BIGINT;
+            case "float4" -> Type.of(Type.Kind.FLOAT);
+            case "float8" -> Type.DOUBLE;
             case "numeric" -> decimalOf(column.limits());
-            case "text", "varchar", "bpchar", "name", "citext", "enum", "json", "jsonb", "xml" -> "VARCHAR";
-            case "bytea" -> "BLOB";
+            case "text", "varchar", "bpchar", "name", "citext", "enum", "json", "jsonb", "xml" -> Type.VARCHAR;
+            case "bytea" -> Type.BLOB;
             case "date", "time", "timestamp", "timestamptz", "uuid" ->
-                column.type().toUpperCase(Locale.ROOT);
+                Type.of(Type.Kind.valueOf(column.type().toUpperCase(Locale.ROOT)));
             default -> null;
         };
     }
 
-    private static @Nullable String decimalOf(List<Integer> limits) {
+    private static @Nullable Type decimalOf(List<Integer> limits) {
         return limits.size() == 2
                         && limits.get(1) >= 0
                         && Math.max(limits.get(1), 1) <= limits.get(0)
                         && limits.get(0) <= MOST_DIGITS
-                ? "DECIMAL(%d,%d)".formatted(limits.get(0), limits.get(1))
+                ? Type.decimal(limits.get(0), limits.get(1))
                 : null;
     }
 
-    private static String declaredType(String label, PostgresColumn column, String declared) {
+    private static Type declaredType(String label, PostgresColumn column, String declared) {
         String type = declared.toUpperCase(Locale.ROOT).replace(" ", "");
         if (type.equals("TEXT") || type.equals("VARCHAR")) {
-            return "VARCHAR";
+            return Type.VARCHAR;
         }
-        String decimal = isAmount(column) && type.matches("(DECIMAL|NUMERIC)\\([0-9]{1,2},[0-9]{1,2}\\)")
+        Type decimal = isAmount(column) && type.matches("(DECIMAL|NUMERIC)\\([0-9]{1,2},[0-9]{1,2}\\)")
                 ? decimalOf(new PostgresColumn(column.name(), "numeric", type).limits())
                 : null;
         if (decimal == null) {
@@ -79,42 +80,22 @@ record ExactColumn(String label, PostgresColumn column, String type) {
 
     /** What PostgreSQL is asked for. The padding of a char(n) is no part of its value, and money is spelled by the locale. */
     String selected() {
-        return Postgres.identifier(column.name())
+        String value = Postgres.identifier(column.name())
                 + switch (column.type()) {
                     case "bpchar" -> "::text";
                     case "money" -> "::numeric";
                     default -> "";
                 };
+        // Unlike a cast, concat spells any value as psql shows it. A row of NULLs IS NULL, but is none.
+        return type.equals(Type.VARCHAR) && !column.type().matches("text|varchar|bpchar")
+                ? "CASE WHEN num_nulls(%1$s) = 0 THEN concat(%1$s) END".formatted(value)
+                : value;
     }
 
-    /** DuckDB's expression for the value of this text. It fails rather than change one. */
-    String read(String text) {
-        String value = switch (type) {
-            case "VARCHAR" -> text;
-            case "BLOB" -> "unhex(substr(%s, 3))".formatted(text);
-            case "DATE", "TIMESTAMP", "TIMESTAMPTZ" ->
-                checked(
-                        "CASE WHEN suffix(%1$s, ' BC') THEN regexp_replace(%1$s, '^(\\S+)(.*) BC', '\\1 (BC)\\2') ELSE %1$s END"
-                                .formatted(text),
-                        text);
-            default -> checked(text, text);
-        };
-        return value + " AS " + Sql.identifier(column.name());
-    }
-
-    private String checked(String spelled, String text) {
-        String cast = "TRY_CAST(%s AS %s)".formatted(spelled, type);
-        String changed = "%s IS NOT NULL AND %s IS NULL".formatted(text, cast);
-        if (type.startsWith("DECIMAL") && !type.equals(typeOf(column))) {
-            int scale =
-                    new PostgresColumn(column.name(), "numeric", type).limits().get(1);
-            changed += " OR " + Workbench.hasMoreDigits(text, scale);
-        }
-        return Workbench.unless(
-                changed,
-                text,
-                label + " has the value",
-                ", which %s cannot hold. Give it a wider --type, or --type '%s=text'.".formatted(type, label),
-                cast);
+    ReckonException misfit(String value) {
+        return new ReckonException(
+                ReckonException.Kind.DATA,
+                "%1$s has the value '%2$.60s', which %3$s cannot hold. Give it a wider --type, or --type '%1$s=text'."
+                        .formatted(label, value, type));
     }
 }

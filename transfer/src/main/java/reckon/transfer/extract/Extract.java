@@ -1,5 +1,10 @@
 package reckon.transfer.extract;
 
+import reckon.task.TableFiles;
+import reckon.plan.StagePlan;
+import reckon.plan.Lists;
+import reckon.plan.ColumnFactory;
+import java.nio.file.Path;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
@@ -30,12 +35,6 @@ import reckon.warehouse.Names;
  * @param types declared, by {@code table.column}
  */
 public record Extract(PostgresUrl url, List<String> tables, Map<String, String> types) {
-    /** A dictionary goes by equality, not by a float's bits. */
-    private static final String WITH_FLOATS = ", DICTIONARY_SIZE_LIMIT 0";
-
-    private static final String PARQUET =
-            "FORMAT parquet, COMPRESSION zstd, PRESERVE_ORDER false, ROW_GROUP_SIZE_BYTES '64MB'";
-
     private record Relation(String name, String qualified, boolean lockable) {}
 
     public Extract {
@@ -48,14 +47,13 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
         request.put("database", url.toString());
         request.put("tables", String.join(" ", tables));
         return place.fill(request, draft -> {
-            try (Postgres postgres = new Postgres(url);
-                    Workbench bench = new Workbench(List.of(draft.folder()))) {
+            try (Postgres postgres = new Postgres(url)) {
                 List<Relation> relations =
                         tables.stream().map(name -> find(postgres, name)).toList();
                 takeSnapshot(postgres, relations);
                 List<List<ExactColumn>> columns = columnsOf(postgres, relations);
                 for (int i = 0; i < relations.size(); i++) {
-                    write(postgres, bench, relations.get(i), columns.get(i), draft, progress);
+                    write(postgres, relations.get(i), columns.get(i), draft, progress);
                 }
             }
         });
@@ -118,34 +116,18 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
         return all;
     }
 
-    private void write(
-            Postgres postgres,
-            Workbench bench,
-            Relation relation,
-            List<ExactColumn> columns,
-            Draft draft,
-            Progress progress) {
+    private void write(Postgres postgres, Relation relation, List<ExactColumn> columns, Draft draft, Progress progress) {
         int index = tables.indexOf(relation.name());
         CopiedRows rows = new CopiedRows(
-                postgres.copyOut("COPY (SELECT %s FROM %s) TO STDOUT"
+                postgres.copyOut("COPY (SELECT %s FROM %s) TO STDOUT (FORMAT binary)"
                         .formatted(Sql.commas(columns, ExactColumn::selected), relation.qualified())),
-                columns.size(),
+                columns,
+                postgres::failure,
                 count -> progress.at((double) index / tables.size(), relation.name() + ", " + Plural.of(count, "row")));
-        String function = "copied_" + index;
-        try (var builder = DuckDBFunctions.tableFunction()) {
-            builder.withName(function).withFunction(rows).register(bench.connection());
-            boolean floats = columns.stream().anyMatch(column -> column.type().matches("FLOAT|DOUBLE"));
-            long count = bench.copy(
-                    "SELECT %s FROM %s()"
-                            .formatted(
-                                    Sql.commas(columns, column -> column.read("c" + columns.indexOf(column))),
-                                    function),
-                    draft.add(Names.encode(relation.name().replace("\"", "")) + "/part-00000.parquet"),
-                    PARQUET + (floats ? WITH_FLOATS : ""));
-            rows.requireWhole();
-            draft.count(relation.name(), count);
-        } catch (SQLException e) {
-            throw postgres.failure(e);
-        }
+        ColumnFactory factory = new ColumnFactory(0);
+        var table = new StagePlan.Table(
+                relation.name(), Lists.map(columns, each -> factory.create(each.column().name(), each.type())));
+        Path file = draft.add(Names.encode(relation.name().replace("\"", "")) + "/part-00000.parquet");
+        draft.count(relation.name(), TableFiles.writeAlone("extract", table, rows, file));
     }
 }

@@ -83,6 +83,20 @@ class ExtractTest {
     }
 
     @Test
+    void numbersAndDeclaredTextsAreWhatPsqlShows() throws IOException {
+        database.psql("""
+                SELECT setseed(0.25); CREATE TYPE pair AS (a int, b text);
+                CREATE TABLE t AS SELECT n, x::numeric(38,20) AS wide, (x % 1e9)::numeric(18,9) AS narrow, (x % 1)::numeric(5,4) AS part,
+                    trunc(x, -3) AS round, nullif(n % 3, 0) > 1 AS flag, '10.0.0.1'::inet AS host, '{"a":  1}'::jsonb AS doc,
+                    CASE WHEN n % 2 = 0 THEN (NULL, NULL)::pair END AS pair
+                FROM (SELECT n, (random() - 0.5)::numeric * 10::numeric ^ (n % 36 - 18) * least(1, n % 101) AS x
+                      FROM generate_series(1, 20000) n) drawn""");
+        extract(Map.of("t.round", "DECIMAL(18,0)", "t.flag", "text", "t.host", "text", "t.pair", "text"), UNSEEN, "t");
+        assertThat(read("concat_ws('|', n, wide, narrow, part, round, coalesce(flag, 'NULL'), host, doc, coalesce(pair, 'NULL'))", "t", "ORDER BY n"))
+                .isEqualTo(database.psql("TABLE t ORDER BY n"));
+    }
+
+    @Test
     void farTimesKeepTheirDistanceFromTheEpoch() throws IOException {
         database.psql("""
                 CREATE TABLE t AS SELECT x::date AS d, x::timestamp AS s, x::timestamptz AS z
@@ -113,6 +127,8 @@ class ExtractTest {
                 .hasMessageStartingWith("v.total has the value '1.23450', which DECIMAL(18,3) cannot hold");
         assertThatThrownBy(() -> extract(Map.of("v.total", "text", "v.term", "text"), UNSEEN, "v"))
                 .hasMessageStartingWith("v.odd has the value 'NaN'");
+        database.psql("CREATE VIEW late AS SELECT timestamp '294276-12-31' AS seen, gen_random_uuid() AS id");
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "late")).hasMessageStartingWith("late.seen has the value '+294276-12-31");
         assertThatThrownBy(() -> extract(Map.of("v.totl", "text"), UNSEEN, "v")).hasMessageContaining("v.totl");
         assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "w")).hasMessageContaining("has no table or view w");
         assertThat(folder).isEmptyDirectory();
