@@ -1,5 +1,7 @@
 package reckon.input.text;
 
+import reckon.columns.Vector;
+import java.util.HexFormat;
 import java.time.Month;
 import java.time.Year;
 import reckon.columns.Memory;
@@ -20,7 +22,14 @@ public final class UsualValues {
     private static final int TIMESTAMP_LENGTH = "2027-01-04 10:00:00".length();
     private static final long[] POWERS_OF_TEN = new long[MAX_DIGITS + 1];
 
+    private static final int UUID_LENGTH = 36;
+    private static final double ALMOST_HALF = 0.4999;
+    private static final byte[] HEX_DIGITS = new byte[1 << Byte.SIZE];
+
     static {
+        for (int letter = 0; letter < HEX_DIGITS.length; letter++) {
+            HEX_DIGITS[letter] = (byte) (HexFormat.isHexDigit(letter) ? HexFormat.fromHexDigit(letter) : -1);
+        }
         for (int power = 0; power <= MAX_DIGITS; power++) {
             POWERS_OF_TEN[power] = Math.powExact(10L, power);
         }
@@ -78,11 +87,55 @@ public final class UsualValues {
     /** Up to 15 digits, both they and the power of ten are exact as doubles, so their quotient is rounded once. */
     static long floating(byte[] text, int start, int end, byte point) {
         int decimals = Math.max(0, end - indexOf(text, start, end, point) - 1);
-        long unscaled = decimals > 15 ? UNUSUAL : exact(text, start, end, 15, decimals, point);
+        long unscaled = decimals > MAX_DIGITS ? UNUSUAL : exact(text, start, end, MAX_DIGITS, decimals, point);
         if (unscaled == UNUSUAL || (unscaled == 0 && text[start] == '-')) {
             return UNUSUAL;
         }
-        return Double.doubleToRawLongBits((double) unscaled / (double) POWERS_OF_TEN[decimals]);
+        double power = (double) POWERS_OF_TEN[decimals];
+        return Math.abs(unscaled) < POWERS_OF_TEN[15]
+                ? Double.doubleToRawLongBits((double) unscaled / power)
+                : longFloating(unscaled, power);
+    }
+
+    /**
+     * A first quotient is corrected by what it leaves of the digits. What is left then shows whether it is the nearest
+     * double, and whether that has these digits. Near a tie of either, the slow way decides.
+     */
+    private static long longFloating(long unscaled, double power) {
+        double high = (double) unscaled;
+        double low = (double) (unscaled - (long) high);
+        double first = high / power;
+        double value = first + (Math.fma(-first, power, high) + low) / power;
+        double left = Math.abs(Math.fma(-value, power, high) + low);
+        double gap = Math.ulp(Math.nextDown(Math.abs(value))) * power;
+        return left < ALMOST_HALF * Math.min(1, gap) ? Double.doubleToRawLongBits(value) : UNUSUAL;
+    }
+
+    /** Stores a UUID of the usual 36 characters as a vector does, and returns whether it is one. */
+    public static boolean uuid(byte[] text, int start, int end, Vector.Wides target, int row) {
+        if (end - start != UUID_LENGTH
+                || text[start + 8] != '-'
+                || text[start + 13] != '-'
+                || text[start + 18] != '-'
+                || text[start + 23] != '-') {
+            return false;
+        }
+        long first = hex(text, start, 8);
+        long second = hex(text, start + 9, 4) << 16 | hex(text, start + 14, 4);
+        long third = hex(text, start + 19, 4);
+        long fourth = hex(text, start + 24, 12);
+        target.high()[row] = (first << 32 | second) ^ Long.MIN_VALUE;
+        target.low()[row] = third << 48 | fourth;
+        return (first | second | third | fourth) >= 0;
+    }
+
+    /** Negative if one is no digit. */
+    private static long hex(byte[] text, int start, int count) {
+        long value = 0;
+        for (int at = start; at < start + count; at++) {
+            value = value << 4 | HEX_DIGITS[text[at] & 0xff];
+        }
+        return value;
     }
 
     static long date(byte[] text, int start, int end) {

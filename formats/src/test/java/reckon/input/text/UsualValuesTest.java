@@ -1,5 +1,7 @@
 package reckon.input.text;
 
+import java.math.MathContext;
+import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +24,25 @@ class UsualValuesTest {
         }
     }
 
+    @Test
+    void readsADoubleInFullAsJavaDoesAndOnlyIfItFits() {
+        TextType type = TextType.of(Type.DOUBLE, Spelling.PLAIN, true);
+        Random random = new Random(62);
+        int answers = 0;
+        for (int round = 0; round < 60_000; round++) {
+            double near = Math.scalb(round % 4 == 0 ? 1 : 1 + random.nextDouble(), random.nextInt(-3, 60));
+            BigDecimal digits = new BigDecimal(near).round(new MathContext(random.nextInt(16, 19)));
+            String field = digits.add(digits.ulp().multiply(BigDecimal.valueOf(round % 3 - 1))).toPlainString();
+            long quick = type.usual(field.getBytes(UTF_8), 0, field.length());
+            if (quick != UsualValues.UNUSUAL) {
+                assertThat(Double.longBitsToDouble(quick)).as(field).isEqualTo(Double.parseDouble(field));
+                assertThat(type.read(field)).as(field).isPresent();
+                answers++;
+            }
+        }
+        assertThat(answers).isGreaterThan(20_000);
+    }
+
     @ParameterizedTest
     @EnumSource(PointDoubt.class)
     void millisecondsAreNoThousands(PointDoubt doubt) {
@@ -38,6 +59,8 @@ class UsualValuesTest {
         "DECIMAL, 123456789.123456789",
         "DECIMAL, -0.5",
         "DOUBLE, 1234567.89012345",
+        "DOUBLE, -0.30000000000000004",
+        "DOUBLE, 9007199254740992",
         "DATE, 2028-02-29",
         "TIMESTAMP, 2100-02-28 23:59:59.123456",
         "TIMESTAMP, 0001-12-31T00:00:00"

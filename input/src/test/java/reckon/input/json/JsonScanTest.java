@@ -55,6 +55,9 @@ class JsonScanTest extends InputFixture {
             BIGINT        | -9223372036854775808              | -9223372036854775808
             BIGINT        | 9223372036854775807               | 9223372036854775807
             BIGINT        | -1179499004769089588              | -1179499004769089588
+            DOUBLE        | 0.30000000000000004               | '0.30000000000000004'
+            UUID          | "F0e1d2c3-b4a5-9687-7869-5a4b3c2d1e0f" | 'f0e1d2c3-b4a5-9687-7869-5a4b3c2d1e0f'
+            UUID          | "00e1d2c3b4a59687f8695a4b3c2d1e0f" | '00e1d2c3-b4a5-9687-f869-5a4b3c2d1e0f'
             HUGEINT       | null                              | NULL
             INTEGER       | 17.0                              | 17
             DOUBLE        | -Infinity                         | '-inf'
@@ -77,6 +80,8 @@ class JsonScanTest extends InputFixture {
             DECIMAL(18,2)    | 0.30000000000000004         | holds all of its digits
             BIGINT           | 9223372036854775808         | of type BIGINT
             BIGINT           | -9999999999999999999        | of type BIGINT
+            UUID             | "f0e1d2c3-b4a5-968g-7869-5a4b3c2d1e0f" | of type UUID
+            DOUBLE           | 0.30000000000000001         | of type DOUBLE
             INTEGER          | 1.5                         | of type INTEGER
             INTEGER          | ""                          | Declare a VARCHAR
             INTEGER          | true                        | of type INTEGER

@@ -1,5 +1,8 @@
 package reckon.input.json;
 
+import reckon.input.text.UsualValues;
+import reckon.columns.Vectors;
+import org.jspecify.annotations.Nullable;
 import static reckon.input.text.UsualValues.UNUSUAL;
 
 import java.math.BigDecimal;
@@ -42,6 +45,10 @@ final class Scalars implements Converter {
 
     @Override
     public Vector read(byte[] text, Spans values, int count, Misfits misfits) {
+        Vector ids = kind == Kind.UUID ? usualIds(text, values, count) : null;
+        if (ids != null) {
+            return ids;
+        }
         long[] stored = new long[count];
         boolean[] nulls = null;
         boolean allUsual = type.width() <= NARROW_DIGITS;
@@ -63,6 +70,18 @@ final class Scalars implements Converter {
                         longs,
                         i -> textOf(text, values.start(i), values.end(i)),
                         i -> misfits.add(values.start(i), values.end(i), advice(text, values.start(i), values.end(i))));
+    }
+
+    /** Null unless all are usual. */
+    private static @Nullable Vector usualIds(byte[] text, Spans values, int count) {
+        var ids = new Vector.Wides(new long[count], new long[count], Vectors.nullsWhere(count, i -> values.isNull(text, i)));
+        for (int i = 0; i < count; i++) {
+            int start = values.start(i);
+            if (!ids.isNull(i) && (text[start] != '"' || !UsualValues.uuid(text, start + 1, values.end(i) - 1, ids, i))) {
+                return null;
+            }
+        }
+        return ids;
     }
 
     private long usual(byte[] text, int start, int end) {
