@@ -1,5 +1,11 @@
 package reckon.acceptance.nights;
 
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.rows;
 import static reckon.acceptance.cluster.RunningCluster.table;
@@ -71,6 +77,49 @@ class PrepareTest {
         JsonNode night = office.publish("night", NIGHT, "input", bucket);
         assertThat(night.path("reused_files").asInt()).isEqualTo(2);
         assertAsDuckDb(office, night);
+    }
+
+    @Test
+    void soDoesOneOfJsonAndAvroThatLeavesFilesOut(Office office) throws IOException {
+        String events = "SELECT i AS id, i %% 50 AS kind, md5(i::VARCHAR) AS note FROM range(%d, %d) t(i)";
+        office.write("lines/a.json", events.formatted(0, 5000));
+        office.write("lines/b.json.gz", events.formatted(5000, 10_000));
+        Files.writeString(office.input.resolve("lines/c.json"), "<html>503</html>");
+        byte[] whole = Files.readAllBytes(writeAvro(office.input.resolve("topic/a.avro"), 10_000, 15_000));
+        Files.write(office.input.resolve("topic/b.avro"), Arrays.copyOf(whole, whole.length / 2));
+        String bucket = office.copyToS3();
+        String sql = """
+                CREATE TABLE total AS SELECT count(*), sum(id) FROM (
+                    FROM read_json('lines/*', columns = {id: 'BIGINT', kind: 'INTEGER'}) WHERE kind = 7
+                    UNION ALL SELECT id, kind FROM read_avro('topic/*.avro') WHERE kind = 7)""";
+        assertThat(office.refusal("night", sql, "input", bucket))
+                .contains("--exclude 'lines/c.json' --exclude 'topic/b.avro'");
+
+        JsonNode prepared = office.call(
+                        List.of("prepare", office.file(sql), "--input", bucket, "--json"),
+                        "--exclude=lines/c.json",
+                        "--exclude=topic/b.avro")
+                .expect(0)
+                .json();
+        assertThat(counts(prepared, "files", "prepared_files")).containsExactly(3, 3);
+        Path late = writeAvro(office.input.resolve("topic/c.avro"), 15_000, 20_000);
+        LocalS3.shared().store().upload(late, S3Address.parse(bucket).resolve("topic/c.avro"));
+        JsonNode night =
+                office.publish("night", sql, "input", bucket, "exclude", List.of("lines/c.json", "topic/b.avro"));
+        assertThat(night.path("reused_files").asInt()).isEqualTo(3);
+        assertThat(table(night, "total"))
+                .isEqualTo(rows("SELECT count(*), sum(i) FROM range(20000) t(i) WHERE i % 50 = 7"));
+    }
+
+    private static Path writeAvro(Path file, long first, long end) throws IOException {
+        Schema schema = SchemaBuilder.record("event").fields().requiredLong("id").requiredLong("kind").requiredString("note").endRecord();
+        Files.createDirectories(file.getParent());
+        try (var out = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(schema, file.toFile())) {
+            for (long id = first; id < end; id++) {
+                out.append(new GenericRecordBuilder(schema).set("id", id).set("kind", id % 50).set("note", "of " + id).build());
+            }
+        }
+        return file;
     }
 
     @Test
