@@ -1,5 +1,6 @@
 package reckon.input;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -90,6 +91,10 @@ public final class JdbcQueries implements Queries, AutoCloseable {
                 case Array list -> elements.addAll(Arrays.asList((Object[]) list.getArray()));
                 case Number number
                 when type.isFloatingPoint() -> low[row] = Double.doubleToRawLongBits(number.doubleValue());
+                case UUID id -> {
+                    low[row] = id.getLeastSignificantBits();
+                    high[row] = id.getMostSignificantBits() ^ Long.MIN_VALUE;
+                }
                 case Object number -> {
                     BigInteger unscaled = new BigDecimal(number.toString())
                             .setScale(type.scale())

@@ -33,7 +33,8 @@ class OldManifestsTest {
                 "release-0.14.0/warehouse",
                 "release-0.15.0/warehouse",
                 "release-0.16.0/warehouse",
-                "format-5-projects/warehouse"
+                "format-5-projects/warehouse",
+                "format-5-partitions/warehouse"
             })
     void aSoundWarehouseIsRecovered(String stored) throws Exception {
         try (Keeper rebuilt = Keeper.founding(root.resolve("ledger"), copyOf(stored))) {

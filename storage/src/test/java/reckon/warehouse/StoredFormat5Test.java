@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import reckon.plan.Partitioning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -40,6 +41,14 @@ class StoredFormat5Test {
                 .parse(lake.profile().night().input(), in -> InputRecord.decode(in.readAllBytes()))
                 .orElseThrow();
         assertThat(input.tables().values()).singleElement().asString().contains("v1.metadata.json");
+    }
+
+    @Test
+    void readsThePartitionsOfFiles() {
+        Warehouse warehouse = Warehouse.open("src/test/resources/format-5-partitions/warehouse");
+        assertThat(warehouse.find("night-1").orElseThrow().files()).allMatch(file -> file.partition().isEmpty());
+        assertThat(warehouse.find("night-2").orElseThrow().files().getLast().partition())
+                .containsExactly(new Partitioning.Value("entity", null), new Partitioning.Value("day", "2027-01-05"));
     }
 
     @Test

@@ -232,6 +232,17 @@ class NamespacesTest {
     }
 
     @Test
+    void readsTheSampleOfFormat2() throws IOException {
+        History history = History.FORMAT.unpack(
+                Files.readAllBytes(Path.of("src/test/resources/format-2/history")), History.class, "");
+        List<History.Share> shares = history.sharesOf("t", history.current());
+        assertThat(shares)
+                .extracting(share -> history.layoutOf(share).partitionedBy())
+                .containsExactly(List.of(), List.of("entity", "day"));
+        assertThat(shares.getLast().part().partitions().getFirst()).isEqualTo(new History.Extent(true, "REs=", "REs="));
+    }
+
+    @Test
     void knowsWhichNamespacesRelease0140DroppedAndCreatedAgain(@TempDir Path copy) throws IOException {
         FileUtils.copyDirectory(new File("../storage/src/test/resources/release-0.14.0/warehouse"), copy.toFile());
         warehouse = copy;
