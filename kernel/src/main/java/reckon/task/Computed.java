@@ -1,15 +1,12 @@
 package reckon.task;
 
-import reckon.plan.Partitioning;
-import java.util.function.Function;
-import reckon.plan.Lists;
-import reckon.input.Parallel;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import reckon.input.Parallel;
+import reckon.plan.Lists;
+import reckon.plan.Partitioning;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.warehouse.Staging;

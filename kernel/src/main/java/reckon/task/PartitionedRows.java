@@ -1,12 +1,10 @@
 package reckon.task;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.LocalDate;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -38,7 +36,10 @@ final class PartitionedRows {
 
     /** @param writer reads each partition's rows to their end. A table without partitions is one without values. */
     static void forEach(
-            Task task, StagePlan.Table table, BatchStream rows, BiConsumer<List<Partitioning.Value>, BatchStream> writer) {
+            Task task,
+            StagePlan.Table table,
+            BatchStream rows,
+            BiConsumer<List<Partitioning.Value>, BatchStream> writer) {
         if (table.partitionedBy().isEmpty()) {
             writer.accept(List.of(), rows);
             return;
@@ -86,19 +87,24 @@ final class PartitionedRows {
         for (int position : positions) {
             Column column = table.columns().get(position);
             Vector vector = rows.vector(position);
-            values.add(new Partitioning.Value(column.name(), vector.isNull(at) ? null : textOf(vector, at, column.type().kind())));
+            values.add(new Partitioning.Value(
+                    column.name(),
+                    vector.isNull(at) ? null : textOf(vector, at, column.type().kind())));
         }
         return values;
     }
 
     private static String textOf(Vector vector, int at, Type.Kind kind) {
         return switch (vector) {
-            case Vector.Longs(long[] values, _) when kind == Type.Kind.DATE -> LocalDate.ofEpochDay(values[at]).toString();
-            case Vector.Longs(long[] values, _) when kind == Type.Kind.BOOLEAN -> Boolean.toString(values[at] != 0);
-            case Vector.Longs(long[] values, _) -> Long.toString(values[at]);
-            case Vector.Bytes(byte[] data, int[] offsets, _) -> new String(data, offsets[at], offsets[at + 1] - offsets[at], UTF_8);
+            case Vector.Longs(long[] values, var _)
+            when kind == Type.Kind.DATE -> LocalDate.ofEpochDay(values[at]).toString();
+            case Vector.Longs(long[] values, var _) when kind == Type.Kind.BOOLEAN -> Boolean.toString(values[at] != 0);
+            case Vector.Longs(long[] values, var _) -> Long.toString(values[at]);
+            case Vector.Bytes(byte[] data, int[] offsets, var _) ->
+                new String(data, offsets[at], offsets[at + 1] - offsets[at], UTF_8);
             case Vector.Dictionary words -> textOf(words.words(), words.codes()[at], kind);
-            case Vector.Wides _, Vector.Lists _, Vector.Structs _ -> throw new IllegalArgumentException(kind + " is no partition");
+            case Vector.Wides _, Vector.Lists _, Vector.Structs _ ->
+                throw new IllegalArgumentException(kind + " is no partition");
         };
     }
 }

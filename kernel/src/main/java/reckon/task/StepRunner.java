@@ -1,8 +1,8 @@
 package reckon.task;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
@@ -145,7 +145,8 @@ final class StepRunner {
         PartitionedRows.forEach(task, table, all, (partition, own) -> {
             var parts = new FileParts(Objects.requireNonNull(own.next()), own, staging.fileBytes());
             while (parts.hasMore()) {
-                Staging.File file = staging.create(name, task.attempt().name(), task.attempt().task() + created.size());
+                Staging.File file = staging.create(
+                        name, task.attempt().name(), task.attempt().task() + created.size());
                 created.add(file);
                 files.add(TableFiles.write(task, table, parts, file, partition));
             }

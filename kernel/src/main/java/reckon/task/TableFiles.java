@@ -1,7 +1,5 @@
 package reckon.task;
 
-import reckon.plan.Partitioning;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -26,6 +24,7 @@ import reckon.operators.BatchSort;
 import reckon.output.ParquetWriter;
 import reckon.output.SparkSchema;
 import reckon.plan.Column;
+import reckon.plan.Partitioning;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.Trials;
@@ -68,7 +67,8 @@ public final class TableFiles {
         }
     }
 
-    static Computed.Written write(Task task, StagePlan.Table table, FileParts rows, Staging.File file, List<Partitioning.Value> partition) {
+    static Computed.Written write(
+            Task task, StagePlan.Table table, FileParts rows, Staging.File file, List<Partitioning.Value> partition) {
         try (CheckedOutputStream out = new CheckedOutputStream(
                 Files.newOutputStream(file.path(), StandardOpenOption.CREATE_NEW), new CRC32C())) {
             String runId = task.attempt().run().runId();

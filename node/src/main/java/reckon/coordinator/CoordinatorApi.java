@@ -1,8 +1,7 @@
 package reckon.coordinator;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import reckon.plan.Partitioning;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +35,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
+import reckon.plan.Partitioning;
 import reckon.plan.Priority;
 import reckon.plan.Project;
 import reckon.plan.ReckonException;
@@ -77,7 +77,8 @@ record CoordinatorApi(
                                     TreeMap::new,
                                     Collectors.mapping(TaskReport.OutputFile::location, Collectors.toList()))),
                     files.stream()
-                            .map(file -> new OutputPart(file.table(), file.location(), file.rows(), file.checksum(), file.partition()))
+                            .map(file -> new OutputPart(
+                                    file.table(), file.location(), file.rows(), file.checksum(), file.partition()))
                             .toList(),
                     notice);
         }
@@ -89,7 +90,7 @@ record CoordinatorApi(
             String location,
             long rows,
             @Nullable Integer crc32c,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Partitioning.Value> partition) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Partitioning.Value> partition) {}
 
     private record SeriesStart(@Nullable Long last) {}
 

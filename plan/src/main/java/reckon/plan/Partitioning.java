@@ -1,8 +1,8 @@
 package reckon.plan;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The rules of {@code PARTITIONED BY}: each file of such a table holds one value of those columns. */
 public final class Partitioning {

@@ -1,8 +1,8 @@
 package reckon.plan;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A bound pipeline. A step reads only earlier steps.
@@ -37,7 +37,12 @@ public record Pipeline(
      * @param line where its statement starts, from 1
      * @param partitionedBy the names of an output's columns of which each file holds one value
      */
-    public record Step(String name, Role role, Rel body, int line, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionedBy) {
+    public record Step(
+            String name,
+            Role role,
+            Rel body,
+            int line,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionedBy) {
         public Step {
             partitionedBy = Objects.requireNonNullElse(partitionedBy, List.of());
         }

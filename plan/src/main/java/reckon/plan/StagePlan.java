@@ -1,8 +1,8 @@
 package reckon.plan;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What the cluster runs. Stages and edges are indexed by their ids, and a stage receives only from earlier stages.
@@ -24,7 +24,9 @@ public record StagePlan(
 
     /** @param partitionedBy as in {@link Pipeline.Step} */
     public record Table(
-            String name, List<Column> columns, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionedBy) {
+            String name,
+            List<Column> columns,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> partitionedBy) {
         public Table {
             partitionedBy = Objects.requireNonNullElse(partitionedBy, List.of());
         }
@@ -39,7 +41,8 @@ public record StagePlan(
 
         public List<Column> partitionColumns() {
             return partitionedBy.stream()
-                    .flatMap(wanted -> columns.stream().filter(column -> column.name().equals(wanted)))
+                    .flatMap(wanted ->
+                            columns.stream().filter(column -> column.name().equals(wanted)))
                     .toList();
         }
     }

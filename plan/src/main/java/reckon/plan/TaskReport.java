@@ -1,9 +1,8 @@
 package reckon.plan;
 
-import java.util.Map;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +73,16 @@ public record TaskReport(
 
         public OutputFile at(String newLocation) {
             return new OutputFile(
-                    table, newLocation, rows, bytes, tailChecksum, checksum, writtenMillis, version, outline, partition);
+                    table,
+                    newLocation,
+                    rows,
+                    bytes,
+                    tailChecksum,
+                    checksum,
+                    writtenMillis,
+                    version,
+                    outline,
+                    partition);
         }
 
         public OutputFile in(List<Partitioning.Value> values) {

@@ -1,6 +1,5 @@
 package reckon.protocol;
 
-import reckon.plan.Partitioning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import reckon.plan.FileOutline;
+import reckon.plan.Partitioning;
 import reckon.plan.Span;
 import reckon.plan.TaskReport;
 
@@ -44,7 +44,8 @@ class PackingTest {
                                                             -1,
                                                             2,
                                                             List.of(3L),
-                                                            List.of(new Span("c", true, "a", "b"))), List.of(new Partitioning.Value("c", null)))),
+                                                            List.of(new Span("c", true, "a", "b"))),
+                                                    List.of(new Partitioning.Value("c", null)))),
                                     List.of()),
                             new long[] {Long.MIN_VALUE, 63, 64, -64, -65},
                             new long[0],

@@ -1,11 +1,10 @@
 package reckon.warehouse;
 
-import java.util.List;
-import java.util.Map;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,8 @@ public final class Tail {
                     (int) in.getChecksum().getValue(),
                     Files.getLastModifiedTime(file).toMillis(),
                     version,
-                    Outlines.of(file).orElse(null), List.of());
+                    Outlines.of(file).orElse(null),
+                    List.of());
         }
     }
 }

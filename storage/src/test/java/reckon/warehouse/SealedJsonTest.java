@@ -18,7 +18,8 @@ import reckon.plan.TaskReport.OutputFile;
 class SealedJsonTest {
     private static final Manifest MANIFEST = new Manifest(
             WarehouseContract.receipt("run-1", "Tür \uD83D\uDE9A"),
-            List.of(new OutputFile("invoices", "invoices/part-00000.parquet", 7, 512, 11L, 12, 13L, null, null, List.of())));
+            List.of(new OutputFile(
+                    "invoices", "invoices/part-00000.parquet", 7, 512, 11L, 12, 13L, null, null, List.of())));
 
     @Test
     void noFlippedBitChangesWhatAManifestSays() throws IOException {

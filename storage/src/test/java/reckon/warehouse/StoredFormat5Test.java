@@ -1,6 +1,5 @@
 package reckon.warehouse;
 
-import reckon.plan.Partitioning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.Partitioning;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.RunAccount;
@@ -46,7 +46,8 @@ class StoredFormat5Test {
     @Test
     void readsThePartitionsOfFiles() {
         Warehouse warehouse = Warehouse.open("src/test/resources/format-5-partitions/warehouse");
-        assertThat(warehouse.find("night-1").orElseThrow().files()).allMatch(file -> file.partition().isEmpty());
+        assertThat(warehouse.find("night-1").orElseThrow().files())
+                .allMatch(file -> file.partition().isEmpty());
         assertThat(warehouse.find("night-2").orElseThrow().files().getLast().partition())
                 .containsExactly(new Partitioning.Value("entity", null), new Partitioning.Value("day", "2027-01-05"));
     }

@@ -51,7 +51,8 @@ class InAndOutTest {
         Files.writeString(folder.resolve("bill.sql"), Manual.blocks(PAGE, "sql").getFirst());
         try (RunningCluster started = new RunningCluster(folder, "--workers", 1, "--worker-memory", "600m")) {
             cluster = started;
-            Path partner = Files.createDirectories(folder.resolve("drop/2027-01-04/partner")).resolve("a.parquet");
+            Path partner = Files.createDirectories(folder.resolve("drop/2027-01-04/partner"))
+                    .resolve("a.parquet");
             RunningCluster.rows("COPY (SELECT 1 AS customer, 'A' AS zone, 4.0 AS weight) TO '" + partner + "'");
             upload("""
                     {"customer": 1, "zone": "A", "weight": 6.0}
@@ -75,9 +76,16 @@ class InAndOutTest {
                     """)).containsExactlyInAnyOrder("1 10.12500", "3 20.25000");
             call("cd outbox/2027-01-04-b && sha256sum -c SHA256SUMS").expect(0);
             assertThat(blocks).isEmpty();
-            assertThat(call("reckon query --csv \"SELECT invoice_no FROM 'published/*/invoices/*.parquet' WHERE entity = 'DE'\"").expect(0).out().lines())
+            assertThat(
+                            call("reckon query --csv \"SELECT invoice_no FROM 'published/*/invoices/*.parquet' WHERE entity = 'DE'\"")
+                                    .expect(0)
+                                    .out()
+                                    .lines())
                     .containsExactly("invoice_no", "3");
-            assertThat(call("reckon output night-2027-01-04 --json").expect(0).json().findValuesAsString("value"))
+            assertThat(call("reckon output night-2027-01-04 --json")
+                            .expect(0)
+                            .json()
+                            .findValuesAsString("value"))
                     .containsExactly("DE", "FR");
 
             assertThat(call("reckon diff night-2027-01-04-b").out()).contains("1 added", "2 removed");
@@ -150,7 +158,8 @@ class InAndOutTest {
     }
 
     private void upload(String rows) throws IOException {
-        Path file = Files.createDirectories(folder.resolve("drop/2027-01-04/scans")).resolve("north.json");
+        Path file =
+                Files.createDirectories(folder.resolve("drop/2027-01-04/scans")).resolve("north.json");
         Files.writeString(file, rows);
         // A run would wait to see whether a file that was just written still grows.
         Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(3600)));

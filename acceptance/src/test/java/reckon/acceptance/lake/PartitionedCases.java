@@ -6,8 +6,6 @@ import static reckon.acceptance.lake.LakeTest.LAKE;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 
 /** Readers take a partition's value from the manifest, and skip files by it and by bounds. Both are compared with the files. */
@@ -31,7 +29,8 @@ abstract class PartitionedCases {
         house.publish("days-2", NIGHT.formatted("PARTITIONED BY (entity, day)", 2, "BIGINT"));
         house.publish("redone-1", NIGHT.formatted("PARTITIONED BY (entity, day)", 1, "INT"), "--replaces", "days-1");
 
-        Map<String, String> files = house.filesOf(List.of("days-0", "redone-1", "days-2")).get("bills");
+        Map<String, String> files =
+                house.filesOf(List.of("days-0", "redone-1", "days-2")).get("bills");
         assertThat(files).hasSize(1 + 8 + 8);
         List<String> rows = readers.call("files", files);
         assertThat(rows).hasSize(48);
@@ -50,7 +49,9 @@ abstract class PartitionedCases {
     }
 
     private void assertFinds(String condition, int files, int rows) {
-        assertThat(readers.call("planned", "bucket", "days.bills", condition)).as(condition).containsExactly("" + files, "" + files);
+        assertThat(readers.call("planned", "bucket", "days.bills", condition))
+                .as(condition)
+                .containsExactly("" + files, "" + files);
         assertThat(readers.spark("SELECT * FROM bucket.days.bills WHERE " + condition))
                 .hasSize(rows)
                 .isEqualTo(readers.pyiceberg("bucket", "days.bills", condition));
@@ -78,6 +79,8 @@ abstract class PartitionedCases {
                 .isEqualTo(readers.pyiceberg("folder", "odd.t", "tiny = 1"));
 
         house.publish("redone-odd", "CREATE TABLE t AS SELECT 1::BIGINT AS i WHERE false", "--replaces", "odd-1");
-        assertThat(readers.spark("FROM folder.odd.t")).hasSize(1).isEqualTo(readers.pyiceberg("folder", "odd.t", "true"));
+        assertThat(readers.spark("FROM folder.odd.t"))
+                .hasSize(1)
+                .isEqualTo(readers.pyiceberg("folder", "odd.t", "true"));
     }
 }

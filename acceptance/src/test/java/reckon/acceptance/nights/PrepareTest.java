@@ -1,11 +1,5 @@
 package reckon.acceptance.nights;
 
-import org.apache.avro.generic.GenericRecordBuilder;
-import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.SchemaBuilder;
-import org.apache.avro.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.rows;
 import static reckon.acceptance.cluster.RunningCluster.table;
@@ -20,6 +14,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,11 +112,20 @@ class PrepareTest {
     }
 
     private static Path writeAvro(Path file, long first, long end) throws IOException {
-        Schema schema = SchemaBuilder.record("event").fields().requiredLong("id").requiredLong("kind").requiredString("note").endRecord();
+        Schema schema = SchemaBuilder.record("event")
+                .fields()
+                .requiredLong("id")
+                .requiredLong("kind")
+                .requiredString("note")
+                .endRecord();
         Files.createDirectories(file.getParent());
         try (var out = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(schema, file.toFile())) {
             for (long id = first; id < end; id++) {
-                out.append(new GenericRecordBuilder(schema).set("id", id).set("kind", id % 50).set("note", "of " + id).build());
+                out.append(new GenericRecordBuilder(schema)
+                        .set("id", id)
+                        .set("kind", id % 50)
+                        .set("note", "of " + id)
+                        .build());
             }
         }
         return file;

@@ -37,7 +37,9 @@ class PartitionedOutputTest {
     }
 
     private static List<OutputFile> filesOf(InProcess.Run run) {
-        return run.tasks().stream().flatMap(task -> task.report().files().stream()).toList();
+        return run.tasks().stream()
+                .flatMap(task -> task.report().files().stream())
+                .toList();
     }
 
     @ParameterizedTest
@@ -52,8 +54,14 @@ class PartitionedOutputTest {
     void eachFileHoldsTheOneValueThatItsRecordNames(String columns, String query, int values) {
         InProcess.Run run = engine.check("CREATE TABLE result PARTITIONED BY (" + columns + ") AS " + query, SPREAD);
         List<OutputFile> files = filesOf(run);
-        List<String> recorded = Lists.map(files, file -> file.partition().stream().map(value -> value.value() + ",").collect(Collectors.joining()) + file.rows());
-        assertThat(RunningCluster.rows("SELECT %1$s, count(*) FROM '%2$s/result/*.parquet' GROUP BY filename, %1$s".formatted(columns, run.output())))
+        List<String> recorded = Lists.map(
+                files,
+                file -> file.partition().stream()
+                                .map(value -> value.value() + ",")
+                                .collect(Collectors.joining())
+                        + file.rows());
+        assertThat(RunningCluster.rows("SELECT %1$s, count(*) FROM '%2$s/result/*.parquet' GROUP BY filename, %1$s"
+                        .formatted(columns, run.output())))
                 .containsExactlyInAnyOrderElementsOf(recorded);
         assertThat(files).hasSizeBetween(values, values + WRITERS);
     }
@@ -70,19 +78,25 @@ class PartitionedOutputTest {
                 "CREATE TABLE result PARTITIONED BY (day) AS SELECT day, id, repeat(md5(id::VARCHAR), 100) AS note FROM 't/*.parquet'",
                 InProcess.OPTIONS.withRowsPerTask(1_000_000));
         assertThat(run.tasks()).anyMatch(task -> task.report().spilledBytes() > 0);
-        assertThat(RunningCluster.rows("SELECT count(DISTINCT filename), count(DISTINCT (filename, day)), count(DISTINCT id), count(*) FROM '%s/result/*.parquet' WHERE day = DATE '2027-01-01' + (id %% 7)::INT AND note = repeat(md5(id::VARCHAR), 100)".formatted(run.output())))
+        assertThat(RunningCluster.rows(
+                        "SELECT count(DISTINCT filename), count(DISTINCT (filename, day)), count(DISTINCT id), count(*) FROM '%s/result/*.parquet' WHERE day = DATE '2027-01-01' + (id %% 7)::INT AND note = repeat(md5(id::VARCHAR), 100)"
+                                .formatted(run.output())))
                 .containsExactly("7,7,40000,40000");
     }
 
     @Test
     void aTableWithoutRowsHasItsColumns() {
-        assertThat(filesOf(engine.check("CREATE TABLE result PARTITIONED BY (day) AS FROM 't/*.parquet' WHERE id < 0", SPREAD))).isEmpty();
+        assertThat(filesOf(engine.check(
+                        "CREATE TABLE result PARTITIONED BY (day) AS FROM 't/*.parquet' WHERE id < 0", SPREAD)))
+                .isEmpty();
     }
 
     @Test
     void thePartitionsOfAllWritersTogetherAreBounded() {
-        assertThatThrownBy(() -> engine.run("CREATE TABLE result PARTITIONED BY (n) AS SELECT id % 2001 AS n FROM 't/*.parquet'", SPREAD))
-                .hasMessageContaining("The table result is PARTITIONED BY (n), which have more than 2000 different values");
+        assertThatThrownBy(() -> engine.run(
+                        "CREATE TABLE result PARTITIONED BY (n) AS SELECT id % 2001 AS n FROM 't/*.parquet'", SPREAD))
+                .hasMessageContaining(
+                        "The table result is PARTITIONED BY (n), which have more than 2000 different values");
     }
 
     @ParameterizedTest

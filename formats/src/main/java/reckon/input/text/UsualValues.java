@@ -1,10 +1,10 @@
 package reckon.input.text;
 
-import reckon.columns.Vector;
-import java.util.HexFormat;
 import java.time.Month;
 import java.time.Year;
+import java.util.HexFormat;
 import reckon.columns.Memory;
+import reckon.columns.Vector;
 
 /** Reads numbers and times in their usual spelling, eight bytes at a time. Any other, right or wrong, takes the slow way. */
 public final class UsualValues {

@@ -1,10 +1,10 @@
 package reckon.input.text;
 
-import java.math.MathContext;
-import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.LocalDate;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,8 @@ class UsualValuesTest {
         for (int round = 0; round < 60_000; round++) {
             double near = Math.scalb(round % 4 == 0 ? 1 : 1 + random.nextDouble(), random.nextInt(-3, 60));
             BigDecimal digits = new BigDecimal(near).round(new MathContext(random.nextInt(16, 19)));
-            String field = digits.add(digits.ulp().multiply(BigDecimal.valueOf(round % 3 - 1))).toPlainString();
+            String field = digits.add(digits.ulp().multiply(BigDecimal.valueOf(round % 3 - 1)))
+                    .toPlainString();
             long quick = type.usual(field.getBytes(UTF_8), 0, field.length());
             if (quick != UsualValues.UNUSUAL) {
                 assertThat(Double.longBitsToDouble(quick)).as(field).isEqualTo(Double.parseDouble(field));

@@ -1,7 +1,5 @@
 package reckon.iceberg.catalog;
 
-import reckon.plan.Lists;
-import reckon.plan.Partitioning;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
@@ -20,6 +18,8 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import reckon.plan.FileOutline;
+import reckon.plan.Lists;
+import reckon.plan.Partitioning;
 import reckon.plan.Span;
 import reckon.plan.TaskReport.OutputFile;
 
@@ -63,14 +63,17 @@ record DataEntries(String key, PartitionSpec spec, List<NestedField> columns) {
 
     /** Spark answers {@code min} and {@code max} of a number from its bounds, which are values of the file. */
     private Metrics metricsOf(OutputFile file) {
-        List<Span> spans = Optional.ofNullable(file.outline()).map(FileOutline::spans).orElse(List.of());
+        List<Span> spans =
+                Optional.ofNullable(file.outline()).map(FileOutline::spans).orElse(List.of());
         Map<Integer, ByteBuffer> least = new HashMap<>();
         Map<Integer, ByteBuffer> greatest = new HashMap<>();
         for (NestedField column : Lists.filter(columns, each -> mayHaveBounds(each.type()))) {
             Type type = column.type();
             Span.of(column.name(), spans).ifPresent(span -> {
-                endOf(span.least(), type).ifPresent(end -> least.put(column.fieldId(), Conversions.toByteBuffer(type, end)));
-                endOf(span.greatest(), type).ifPresent(end -> greatest.put(column.fieldId(), Conversions.toByteBuffer(type, end)));
+                endOf(span.least(), type)
+                        .ifPresent(end -> least.put(column.fieldId(), Conversions.toByteBuffer(type, end)));
+                endOf(span.greatest(), type)
+                        .ifPresent(end -> greatest.put(column.fieldId(), Conversions.toByteBuffer(type, end)));
             });
         }
         return new Metrics(file.rows(), null, null, null, null, least, greatest);

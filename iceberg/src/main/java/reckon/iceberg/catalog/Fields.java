@@ -100,8 +100,7 @@ final class Fields {
         for (History.Share share : shares) {
             rows.computeIfAbsent(
                     share.part().layout(),
-                    layout -> new Use(
-                            share.run().key(), "", layouts.get(layout).row()));
+                    layout -> new Use(share.run().key(), "", layouts.get(layout).row()));
         }
         for (Use row : rows.values()) {
             if (childrenOf(row).stream()

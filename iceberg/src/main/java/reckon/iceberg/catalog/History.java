@@ -1,9 +1,9 @@
 package reckon.iceberg.catalog;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -63,14 +63,23 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
      * @param partitions for each column that its layout is partitioned by, or else none
      */
     record Part(
-            int layout, int files, long rows, long bytes, String manifest, long manifestBytes, List<Extent> partitions) {
+            int layout,
+            int files,
+            long rows,
+            long bytes,
+            String manifest,
+            long manifestBytes,
+            List<Extent> partitions) {
         Part {
             partitions = Objects.requireNonNullElse(partitions, List.of());
         }
     }
 
     /** The values of one column in a part. The ends are in Iceberg's binary form, as Base64, and absent if all are NULL. */
-    record Extent(boolean hasNull, @Nullable String least, @Nullable String greatest) {}
+    record Extent(
+            boolean hasNull,
+            @Nullable String least,
+            @Nullable String greatest) {}
 
     /** @param row a STRUCT of the columns */
     record TableLayout(String table, Type row, List<String> partitionedBy) {

@@ -1,9 +1,5 @@
 package reckon.iceberg.catalog;
 
-import reckon.plan.Lists;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.util.ByteBuffers;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -12,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;
@@ -23,17 +20,15 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.warehouse.Records;
@@ -73,12 +68,14 @@ final class Manifests {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (!entries.spec().partitionType().fields().stream().allMatch(field -> DataEntries.mayHaveBounds(field.type()))) {
+        if (!entries.spec().partitionType().fields().stream()
+                .allMatch(field -> DataEntries.mayHaveBounds(field.type()))) {
             return List.of();
         }
         return writer.toManifestFile().partitions().stream()
                 .skip(1)
-                .map(field -> new History.Extent(field.containsNull(), textOf(field.lowerBound()), textOf(field.upperBound())))
+                .map(field -> new History.Extent(
+                        field.containsNull(), textOf(field.lowerBound()), textOf(field.upperBound())))
                 .toList();
     }
 
@@ -143,8 +140,10 @@ final class Manifests {
         ByteBuffer key = ByteBuffer.wrap(share.run().key().getBytes(UTF_8));
         return Lists.join(
                 List.of(new GenericPartitionFieldSummary(false, false, key, key)),
-                Lists.map(share.part().partitions(), extent -> new GenericPartitionFieldSummary(
-                        extent.hasNull(), false, bytesOf(extent.least()), bytesOf(extent.greatest()))));
+                Lists.map(
+                        share.part().partitions(),
+                        extent -> new GenericPartitionFieldSummary(
+                                extent.hasNull(), false, bytesOf(extent.least()), bytesOf(extent.greatest()))));
     }
 
     private static GenericRecord entryOf(

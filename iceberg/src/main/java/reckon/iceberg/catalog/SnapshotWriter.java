@@ -1,7 +1,5 @@
 package reckon.iceberg.catalog;
 
-import reckon.plan.Partitioning;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +7,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import reckon.input.Parallel;
 import reckon.input.pin.PublishedFile;
 import reckon.input.published.PublishedColumns;
 import reckon.plan.Lists;
+import reckon.plan.Partitioning;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.warehouse.Records;
@@ -55,8 +55,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 List.copyOf(history.tablesIn(snapshot).keySet()),
                 AT_ONCE,
                 table -> folder.create(
-                        Manifests.listName(snapshot, table),
-                        Manifests.list(history, snapshot, table, folder)));
+                        Manifests.listName(snapshot, table), Manifests.list(history, snapshot, table, folder)));
     }
 
     /** The same snapshots in new files, of which no manifest {@linkplain Manifests#namesSnapshot names a snapshot}. */
@@ -81,7 +80,14 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
             var _ = folder.create(name, manifest);
             parts.put(
                     table,
-                    new History.Part(part.layout(), part.files(), part.rows(), part.bytes(), name, manifest.length, part.partitions()));
+                    new History.Part(
+                            part.layout(),
+                            part.files(),
+                            part.rows(),
+                            part.bytes(),
+                            name,
+                            manifest.length,
+                            part.partitions()));
         });
         return new History.Member(run.id(), run.key(), run.addedBy(), run.removedBy(), parts);
     }
@@ -94,7 +100,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 file -> file.written().table())) {
             PublishedFile first = files.getFirst();
             tables.add(new Table(
-                    new History.TableLayout(first.written().table(), columns.of(first), partitionColumnsOf(first.written())),
+                    new History.TableLayout(
+                            first.written().table(), columns.of(first), partitionColumnsOf(first.written())),
                     Lists.filter(Lists.map(files, PublishedFile::written), file -> file.rows() > 0)));
         }
         return new NewRun(runId, key, tables);
@@ -103,7 +110,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
     /** A table with a column that is named like the run's key is refused when it is loaded, and must not stop the others. */
     private static List<String> partitionColumnsOf(OutputFile file) {
         return Lists.filter(
-                Lists.map(file.partition(), Partitioning.Value::column), name -> !History.fold(name).equals(Fields.RUN_KEY.name()));
+                Lists.map(file.partition(), Partitioning.Value::column),
+                name -> !History.fold(name).equals(Fields.RUN_KEY.name()));
     }
 
     private History.Member add(NewRun run, List<History.TableLayout> layouts) {
@@ -126,7 +134,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                             table.files.stream().mapToLong(OutputFile::rows).sum(),
                             table.files.stream().mapToLong(OutputFile::bytes).sum(),
                             name,
-                            manifest.length, partitions));
+                            manifest.length,
+                            partitions));
         }
         return new History.Member(run.id, run.key, id, History.Member.NEVER, parts);
     }

@@ -42,7 +42,11 @@ final class Specs {
     }
 
     int lastFieldId() {
-        return sources.stream().flatMap(List::stream).mapToInt(Specs::fieldOf).max().orElseThrow();
+        return sources.stream()
+                .flatMap(List::stream)
+                .mapToInt(Specs::fieldOf)
+                .max()
+                .orElseThrow();
     }
 
     private static int fieldOf(int source) {
@@ -69,8 +73,8 @@ final class Specs {
 
     /** In the types of that layout's files. */
     PartitionSpec of(History.TableLayout layout) {
-        List<NestedField> columns =
-                Lists.filter(fields.flatColumnsOf(layout), column -> layout.partitionedBy().contains(column.name()));
+        List<NestedField> columns = Lists.filter(
+                fields.flatColumnsOf(layout), column -> layout.partitionedBy().contains(column.name()));
         Schema schema = new Schema(Lists.join(List.of(Fields.RUN_KEY), columns));
         return PartitionSpecParser.fromJson(schema, jsonOf(idOf(layout), schema).toString());
     }

@@ -1,17 +1,17 @@
 package reckon.input.json;
 
-import reckon.input.text.UsualValues;
-import reckon.columns.Vectors;
-import org.jspecify.annotations.Nullable;
 import static reckon.input.text.UsualValues.UNUSUAL;
 
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
+import reckon.columns.Vectors;
 import reckon.input.text.Spelling;
 import reckon.input.text.TextType;
 import reckon.input.text.UnusualValues;
+import reckon.input.text.UsualValues;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 
@@ -74,10 +74,12 @@ final class Scalars implements Converter {
 
     /** Null unless all are usual. */
     private static @Nullable Vector usualIds(byte[] text, Spans values, int count) {
-        var ids = new Vector.Wides(new long[count], new long[count], Vectors.nullsWhere(count, i -> values.isNull(text, i)));
+        var ids = new Vector.Wides(
+                new long[count], new long[count], Vectors.nullsWhere(count, i -> values.isNull(text, i)));
         for (int i = 0; i < count; i++) {
             int start = values.start(i);
-            if (!ids.isNull(i) && (text[start] != '"' || !UsualValues.uuid(text, start + 1, values.end(i) - 1, ids, i))) {
+            if (!ids.isNull(i)
+                    && (text[start] != '"' || !UsualValues.uuid(text, start + 1, values.end(i) - 1, ids, i))) {
                 return null;
             }
         }

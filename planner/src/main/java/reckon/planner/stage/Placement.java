@@ -1,6 +1,5 @@
 package reckon.planner.stage;
 
-import reckon.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
+import reckon.plan.StagePlan;
 import reckon.plan.TopRanks;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;

@@ -1,6 +1,5 @@
 package reckon.sql.bind;
 
-import reckon.sql.script.PartitionedBy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +29,7 @@ import reckon.sql.lower.PlanReader;
 import reckon.sql.lower.Relation;
 import reckon.sql.lower.Steps;
 import reckon.sql.script.Definition;
+import reckon.sql.script.PartitionedBy;
 import reckon.sql.text.Fragment;
 import tools.jackson.databind.JsonNode;
 

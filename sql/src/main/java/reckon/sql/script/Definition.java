@@ -19,7 +19,13 @@ import tools.jackson.databind.JsonNode;
  * @param partitionedBy the names in its PARTITIONED BY, as they are written
  */
 public record Definition(
-        Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line, List<String> partitionedBy) {
+        Kind kind,
+        String name,
+        List<String> columns,
+        boolean replaces,
+        Fragment body,
+        int line,
+        List<String> partitionedBy) {
     public Definition(Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line) {
         this(kind, name, columns, replaces, body, line, List.of());
     }

@@ -16,11 +16,16 @@ public final class PartitionedBy {
     /** @param by the token after the clause's first word */
     static List<String> namesIn(Fragment statement, int by, Definition.Kind kind) {
         if (kind != Definition.Kind.TABLE) {
-            throw new Refusal(statement.line(), "only a published table has files, so only CREATE TABLE takes PARTITIONED BY");
+            throw new Refusal(
+                    statement.line(), "only a published table has files, so only CREATE TABLE takes PARTITIONED BY");
         }
-        boolean isSpelt = statement.at(by - 1).is("partitioned") && statement.at(by).is("by") && statement.at(by + 1).is("(");
+        boolean isSpelt = statement.at(by - 1).is("partitioned")
+                && statement.at(by).is("by")
+                && statement.at(by + 1).is("(");
         List<Fragment> items = isSpelt ? statement.items(by + 1) : List.of();
-        if (items.isEmpty() || items.stream().anyMatch(item -> item.size() != 1 || item.at(0).name().isEmpty())) {
+        if (items.isEmpty()
+                || items.stream()
+                        .anyMatch(item -> item.size() != 1 || item.at(0).name().isEmpty())) {
             throw new Refusal(
                     statement.line(),
                     "write CREATE TABLE name PARTITIONED BY (column, ...) AS SELECT ...; compute any formula, such as a month, as a column of the table");

@@ -148,7 +148,8 @@ public final class Script {
         if (next == statement.size()) {
             throw new Refusal(line, "expected a query after AS");
         }
-        return new Definition(kind, name, columns, replaces, statement.slice(next, statement.size()), line, partitionedBy);
+        return new Definition(
+                kind, name, columns, replaces, statement.slice(next, statement.size()), line, partitionedBy);
     }
 
     private boolean isNamedCheck() {

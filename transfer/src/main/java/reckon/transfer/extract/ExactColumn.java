@@ -1,13 +1,11 @@
 package reckon.transfer.extract;
 
-import reckon.plan.Type;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
-import reckon.sql.Sql;
-import reckon.transfer.Workbench;
+import reckon.plan.Type;
 import reckon.transfer.postgres.Postgres;
 import reckon.transfer.postgres.PostgresColumn;
 

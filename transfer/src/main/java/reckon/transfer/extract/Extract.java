@@ -1,26 +1,23 @@
 package reckon.transfer.extract;
 
-import reckon.task.TableFiles;
-import reckon.plan.StagePlan;
-import reckon.plan.Lists;
-import reckon.plan.ColumnFactory;
-import java.nio.file.Path;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
-import java.sql.SQLException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.duckdb.DuckDBFunctions;
+import reckon.plan.ColumnFactory;
+import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
 import reckon.sql.Sql;
+import reckon.task.TableFiles;
 import reckon.transfer.Progress;
-import reckon.transfer.Workbench;
 import reckon.transfer.place.Draft;
 import reckon.transfer.place.Place;
 import reckon.transfer.postgres.Postgres;
@@ -116,7 +113,8 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
         return all;
     }
 
-    private void write(Postgres postgres, Relation relation, List<ExactColumn> columns, Draft draft, Progress progress) {
+    private void write(
+            Postgres postgres, Relation relation, List<ExactColumn> columns, Draft draft, Progress progress) {
         int index = tables.indexOf(relation.name());
         CopiedRows rows = new CopiedRows(
                 postgres.copyOut("COPY (SELECT %s FROM %s) TO STDOUT (FORMAT binary)"
@@ -126,7 +124,8 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
                 count -> progress.at((double) index / tables.size(), relation.name() + ", " + Plural.of(count, "row")));
         ColumnFactory factory = new ColumnFactory(0);
         var table = new StagePlan.Table(
-                relation.name(), Lists.map(columns, each -> factory.create(each.column().name(), each.type())));
+                relation.name(),
+                Lists.map(columns, each -> factory.create(each.column().name(), each.type())));
         Path file = draft.add(Names.encode(relation.name().replace("\"", "")) + "/part-00000.parquet");
         draft.count(relation.name(), TableFiles.writeAlone("extract", table, rows, file));
     }

@@ -92,7 +92,10 @@ class ExtractTest {
                 FROM (SELECT n, (random() - 0.5)::numeric * 10::numeric ^ (n % 36 - 18) * least(1, n % 101) AS x
                       FROM generate_series(1, 20000) n) drawn""");
         extract(Map.of("t.round", "DECIMAL(18,0)", "t.flag", "text", "t.host", "text", "t.pair", "text"), UNSEEN, "t");
-        assertThat(read("concat_ws('|', n, wide, narrow, part, round, coalesce(flag, 'NULL'), host, doc, coalesce(pair, 'NULL'))", "t", "ORDER BY n"))
+        assertThat(read(
+                        "concat_ws('|', n, wide, narrow, part, round, coalesce(flag, 'NULL'), host, doc, coalesce(pair, 'NULL'))",
+                        "t",
+                        "ORDER BY n"))
                 .isEqualTo(database.psql("TABLE t ORDER BY n"));
     }
 
@@ -128,7 +131,8 @@ class ExtractTest {
         assertThatThrownBy(() -> extract(Map.of("v.total", "text", "v.term", "text"), UNSEEN, "v"))
                 .hasMessageStartingWith("v.odd has the value 'NaN'");
         database.psql("CREATE VIEW late AS SELECT timestamp '294276-12-31' AS seen, gen_random_uuid() AS id");
-        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "late")).hasMessageStartingWith("late.seen has the value '+294276-12-31");
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "late"))
+                .hasMessageStartingWith("late.seen has the value '+294276-12-31");
         assertThatThrownBy(() -> extract(Map.of("v.totl", "text"), UNSEEN, "v")).hasMessageContaining("v.totl");
         assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "w")).hasMessageContaining("has no table or view w");
         assertThat(folder).isEmptyDirectory();
