@@ -90,16 +90,16 @@ final class ReferenceCommand implements Callable<Integer> {
             throw new ReckonException(ReckonException.Kind.USAGE, "the input " + pipeline.input + " is not a folder");
         }
         Optional<Warehouse> history = history();
+        Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, project, replaces));
         ReferenceRun reference = new ReferenceRun(
                 Path.of(pipeline.input),
                 warehouse == null || S3Address.matches(warehouse) ? null : Path.of(warehouse),
                 pipeline.variables,
-                lastNumbers,
+                lastNumbersIn(view.map(PublishedView::project).orElse(project)),
                 pipeline.zone(),
                 Runtime.getRuntime().availableProcessors(),
                 keepViews);
         String sql = RejectTable.addTo(pipeline.sql(), maxRejects);
-        Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, project, replaces));
         List<String> tables;
         try (ReferenceInput input = new ReferenceInput(
                 new Mounts(
@@ -131,6 +131,18 @@ final class ReferenceCommand implements Callable<Integer> {
                 new TreeMap<>(Map.of("output", out.toAbsolutePath().toString(), "tables", tables)),
                 () -> "Wrote " + Plural.of(tables.size(), "table") + " to " + out);
         return Main.DONE;
+    }
+
+    /** By the names that the project's SQL has for them. */
+    private Map<String, Long> lastNumbersIn(String place) {
+        for (String name : lastNumbers.keySet()) {
+            if (!name.startsWith(Project.prefixOf(place))) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        "--last %s names no series of the project %s. Those begin with %2$s/.".formatted(name, place));
+            }
+        }
+        return Project.byShortName(place, new TreeMap<>(lastNumbers));
     }
 
     private StagePlan plan() {

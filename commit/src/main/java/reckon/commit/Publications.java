@@ -2,12 +2,12 @@ package reckon.commit;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 import reckon.commit.Later.Done;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -33,7 +33,7 @@ final class Publications {
     private final Health health;
     private final Confirmations confirmations;
 
-    private Map<String, Long> visibleAtMillis = Map.of();
+    private PMap<String, Long> visibleAtMillis = HashTreePMap.empty();
     private final Map<String, LostFiles> lostById = new LinkedHashMap<>();
     private boolean hasWorked;
     private boolean isPassing;
@@ -213,9 +213,7 @@ final class Publications {
     private void noteVisible(Publication run, WarehouseMark mark, long tookMillis) {
         Receipt receipt = run.receipt();
         lostById.remove(receipt.runId());
-        Map<String, Long> all = new HashMap<>(visibleAtMillis);
-        all.put(receipt.runId(), term.now.epochMillis());
-        visibleAtMillis = Collections.unmodifiableMap(all);
+        visibleAtMillis = visibleAtMillis.plus(receipt.runId(), term.now.epochMillis());
         term.effects.note("Run %s (%s) is published, with %d files, in %d ms"
                 .formatted(receipt.key(), receipt.runId(), run.files().size(), tookMillis));
         term.detach(Later.until(() -> term.submit(new Command.MarkPublished(receipt.runId(), mark))

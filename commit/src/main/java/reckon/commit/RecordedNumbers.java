@@ -1,13 +1,13 @@
 package reckon.commit;
 
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 import reckon.ledger.Run;
 import reckon.warehouse.Logbook;
 
@@ -17,8 +17,8 @@ import reckon.warehouse.Logbook;
  *
  * @param entered the ids of runs whose commit it has recorded
  */
-public record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered) {
-    public static final RecordedNumbers NONE = new RecordedNumbers(Collections.emptySortedMap(), Set.of());
+public record RecordedNumbers(SortedMap<String, Long> ends, PSet<String> entered) {
+    public static final RecordedNumbers NONE = new RecordedNumbers(Collections.emptySortedMap(), HashTreePSet.empty());
 
     /** Whether the run's commit would outlast the loss of the ledger. */
     public boolean has(Run run) {
@@ -26,8 +26,8 @@ public record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered)
     }
 
     public RecordedNumbers and(Logbook.Entry entry) {
-        Set<String> ids = new HashSet<>(entered);
-        Optional.ofNullable(entry.run()).ifPresent(run -> ids.add(run.runId()));
+        PSet<String> ids =
+                Optional.ofNullable(entry.run()).map(run -> entered.plus(run.runId())).orElse(entered);
         return new RecordedNumbers(ends, ids).and(entry.series());
     }
 
@@ -44,7 +44,7 @@ public record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered)
                 .filter(run -> run.state() != Run.State.COMMITTED && !run.isTrial())
                 .forEach(run ->
                         run.result().drawn().forEach((name, drawn) -> ends.merge(name, drawn.last(), Math::max)));
-        return new RecordedNumbers(ends, Set.of());
+        return new RecordedNumbers(ends, HashTreePSet.empty());
     }
 
     /** Each series ends before the numbers of runs that are not visible, and one of which nothing is recorded is left out. */

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexUse;
 import reckon.plan.published.RunProfile;
@@ -18,10 +19,11 @@ import reckon.plan.published.RunProfile;
  * @param prefixes of the series that it computes
  * @param drawn the series that it drew from, which only its commit knows
  */
-record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<String> drawn, List<String> indexes) {
+record Look(String project, Set<String> tables, List<String> series, List<String> prefixes, Set<String> drawn, List<String> indexes) {
     static Look of(RunProfile profile, Collection<String> drawn) {
         IndexUse use = profile.use();
         return new Look(
+                profile.project(),
                 inLowerCase(profile.ownTables()),
                 use.series(),
                 use.seriesPrefixes(),
@@ -59,11 +61,11 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
         return some.size() <= others.size() ? !Collections.disjoint(others, some) : meet(others, some);
     }
 
-    /** An empty prefix tells nothing until the commit, which knows the names. */
+    /** A prefix that is empty, or only the project's, tells nothing until the commit, which knows the names. */
     private boolean beginsANameOf(Look other) {
         return !prefixes.isEmpty()
                 && prefixes.stream()
-                        .filter(prefix -> !prefix.isEmpty())
+                        .filter(prefix -> !prefix.equals(Project.prefixOf(project)))
                         .anyMatch(prefix -> Lists.join(other.named(), other.drawn).stream()
                                 .anyMatch(name -> name.startsWith(prefix)));
     }
@@ -92,8 +94,8 @@ record Look(Set<String> tables, List<String> series, List<String> prefixes, Set<
         return isNoCloserTo(
                 run,
                 hasOnlySeriesOf(text)
-                        ? new Look(its, series, prefixes, drawn, text.indexes())
-                        : new Look(its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
+                        ? new Look(project, its, series, prefixes, drawn, text.indexes())
+                        : new Look(project, its, text.series(), text.seriesPrefixes(), Set.of(), text.indexes()));
     }
 
     /** Whether this is a numbered run of that text, under whichever of its series. */

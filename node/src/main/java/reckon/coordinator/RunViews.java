@@ -197,7 +197,7 @@ record RunViews(
                                         .formatted(check.getKey(), Plural.of(check.getValue(), "row"))),
                         findings
                                 .map(
-                                        "The rows that its named checks found are kept for a day: reckon output %s"
+                                        "The rows that its checks found are kept for a day: reckon output %s"
                                                 ::formatted)
                                 .stream())
                 .toList();

@@ -17,6 +17,9 @@ public record Pipeline(
     /** Begins the name of the step that has what a check has found. If there are any, the last step fails with them all. */
     public static final String FINDINGS = "findings of check ";
 
+    /** The column in such a step that has each of the check's rows as a text. */
+    public static final String FOUND_ROW = "found row";
+
     public Pipeline(List<Source> sources, List<Step> steps, int nextColumnId) {
         this(sources, steps, nextColumnId, List.of(), List.of());
     }

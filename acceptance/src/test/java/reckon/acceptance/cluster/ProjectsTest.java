@@ -309,6 +309,56 @@ class ProjectsTest {
 
     @Test
     @Order(6)
+    void aRunIsReferencedDeliveredAndRetiredByItsFullKey() throws IOException {
+        Tenant giver = Tenant.create("giver", 2);
+        Tenant other = Tenant.create("other", 3);
+        giver.night("night-1");
+        other.night("night-1");
+        cluster.writeInput("giver/b.parquet", "SELECT 7::BIGINT AS id");
+        List<Object> reference = List.of(
+                "reference", cluster.pipeline(NIGHT), "--input", inputOf("giver"), "--project", "giver", "--warehouse",
+                cluster.warehouse(), "--out", folder.resolve("expected"), "--last");
+        assertThat(Reckon.call(RunningCluster.join(reference, "INV=2")).expect(2).err())
+                .contains("begin with giver/");
+        Reckon.call(RunningCluster.join(reference, "giver/INV=2")).expect(0);
+        assertThat(RunningCluster.rows("FROM '" + folder.resolve("expected/bills/*.parquet") + "'"))
+                .containsExactly("7,3");
+
+        Path csv = folder.resolve("csv");
+        for (int repeat = 0; repeat < 2; repeat++) {
+            giver.call("deliver", "giver/night-1", "--to", csv, "--table", "bills")
+                    .expect(0);
+        }
+        assertThat(giver.call("deliver", "other/night-1", "--to", folder.resolve("stolen"))
+                        .expect(2)
+                        .err())
+                .contains("acts only in the project giver");
+        assertThat(RunningCluster.rows("SELECT id, no FROM '" + csv + "/**/*.csv' ORDER BY id"))
+                .containsExactly("0,1", "1,2");
+
+        ok(giver.http().post("/v1/runs/giver%2Fnight-1/retire", Map.of("forget", true)));
+        assertThat(giver.http().get("/v1/runs/giver%2Fnight-1/output").statusCode()).isEqualTo(404);
+        ok(other.http().get("/v1/runs/other%2Fnight-1/output"));
+        assertThat(table(giver.night("night-2"), "bills")).containsExactly("7,3");
+    }
+
+    @Test
+    @Order(7)
+    void aProjectThatHasUsedUpItsSeriesGetsNoOthersRunRefused() throws IOException {
+        Tenant greedy = Tenant.create("greedy", 1);
+        String sql = "CREATE TABLE t AS SELECT next_number('%s' || range, 1) AS no FROM range(%d)";
+        greedy.night("all", "sql", sql.formatted("S", 10_000));
+        ok(greedy.http().post("/v1/runs", request("greedy/more", "greedy", "sql", sql.formatted("T", 1), "again", true)));
+
+        assertThat(ok(greedy.http().get("/v1/runs/greedy%2Fmore?wait=600"))
+                        .path("error")
+                        .asString())
+                .contains("10,000 in each project");
+        assertThat(table(Tenant.create("modest", 1).night("night-1"), "bills")).containsExactly("0,1");
+    }
+
+    @Test
+    @Order(8)
     void aWrongPrefixNeverBillsFromOneAgainAlsoAfterARecovery() throws IOException {
         Tenant first = Tenant.create("first", 2);
         first.night("night-1");

@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +192,23 @@ class RolesTest {
                         .map(found -> found.group(1).replaceAll("KEY|NAME|NUMBER", "X")))
                 .hasSizeGreaterThan(15)
                 .isSubsetOf(tried);
+    }
+
+    @Test
+    void theRoutesAboveAreAllThatTheCodeHas() throws IOException {
+        List<String> tried = ROUTES.values().stream()
+                .flatMap(List::stream)
+                .map(route -> route.split(" ")[1].replace("/iceberg", ""))
+                .toList();
+        List<String> declared = new ArrayList<>();
+        for (Path file : LiveFiles.under(Path.of("../node/src/main/java/reckon/coordinator"))
+                .toList()) {
+            Pattern.compile("\"(/v1/[a-z*/-]*[a-z*])\"")
+                    .matcher(Files.readString(file))
+                    .results()
+                    .forEach(found -> declared.add(found.group(1).replace('*', 'X')));
+        }
+        assertThat(declared).hasSizeGreaterThan(35).isSubsetOf(tried);
     }
 
     @Test

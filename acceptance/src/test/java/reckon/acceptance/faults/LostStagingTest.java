@@ -143,6 +143,32 @@ class LostStagingTest {
         }
     }
 
+    @Test
+    void aProjectsRunThatWaitsToBeMadeVoidHoldsUpNoOtherProject() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            for (String project : List.of("a", "b")) {
+                cluster.client().post("/v1/projects/" + project, Map.of());
+                Files.createDirectory(cluster.input.resolve(project));
+            }
+            cluster.submit("a/endless", ENDLESS, Map.of());
+            cluster.submit("a/monday", "INV");
+            cluster.submit("a/tuesday", "INV");
+            Path obstacle = Files.createFile(warehouse().resolve("a%2Fmonday"));
+            cluster.client().post("/v1/runs/a%2Fendless/cancel", Map.of());
+            cluster.awaitRun("a/monday", "state", "committed");
+            Files.writeString(cluster.input.resolve("a/monday.csv"), "item\nother\n");
+            Files.move(folder.resolve("warehouse.staging"), folder.resolve("lost"));
+            Files.delete(obstacle);
+            cluster.awaitRun("a/tuesday", "waiting_for", "reckon void a/monday");
+
+            cluster.submit("b/monday", "INV");
+            assertThat(cluster.awaitEnd("b/monday").at("/series/b~1INV/first").asInt()).isEqualTo(1);
+            assertThat(cluster.call("void", "a/monday").expect(0).out()).contains("used no numbers");
+            assertThat(cluster.awaitEnd("a/tuesday").at("/series/a~1INV/first").asInt()).isEqualTo(1);
+            assertThat(bills()).containsExactly("1,a/tuesday-a", "1,b/monday-a", "2,a/tuesday-b", "2,b/monday-b");
+        }
+    }
+
     /** How many each snapshot has. */
     private static List<String> billsInTheCatalog(Outpost cluster) {
         return cluster.client()

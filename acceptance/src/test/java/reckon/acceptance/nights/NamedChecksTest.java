@@ -12,6 +12,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.cluster.Manual;
 import reckon.acceptance.cluster.Reckon;
+import reckon.acceptance.cluster.RunningCluster;
 import tools.jackson.databind.JsonNode;
 
 @ExtendWith(Office.Opener.class)
@@ -64,7 +65,7 @@ class NamedChecksTest {
                 CREATE TABLE $own AS SELECT cents, next_number('$own', row_number() OVER (ORDER BY id)) AS no FROM 'a.parquet';
                 CREATE CHECK negative AS SELECT no FROM $own WHERE cents < getvariable('least')::INTEGER ORDER BY cents;
                 CREATE CHECK huge AS FROM $own WHERE cents > 9999;
-                SELECT cents FROM $own WHERE cents = getvariable('least')::INTEGER;
+                SELECT cents + 1 AS "next one", no, no FROM $own WHERE cents = getvariable('least')::INTEGER ORDER BY -cents;
                 """;
 
         Reckon.Result failed =
@@ -78,7 +79,8 @@ class NamedChecksTest {
                         "reckon output " + findings);
         JsonNode kept =
                 office.call(List.of("output", findings, "--json")).expect(0).json();
-        assertThat(kept.path("tables").propertyNames()).containsExactly("negative");
+        assertThat(kept.path("tables").propertyNames()).containsExactly("check_at_line_4", "negative");
+ assertThat(table(kept, "check_at_line_4")).containsExactly("1,501,501");
         assertThat(table(kept, "negative"))
                 .isEqualTo(IntStream.rangeClosed(1, 500)
                         .mapToObj(Integer::toString)
@@ -112,6 +114,33 @@ class NamedChecksTest {
                 .contains("no_number at line 1 found 2 rows", "could not be computed");
         assertThat(table(office.status(failed.path("findings").asString()).orElseThrow(), "no_number"))
                 .containsExactly("x", "y");
+    }
+
+    @Test
+    void aBareCheckKeepsItsRowsUnderTheNamesOfItsColumns(Office office) {
+        office.write("a.parquet", "SELECT range AS id, range % 3 AS kind FROM range(30)");
+        JsonNode failed = office.submit("night", """
+                CREATE TABLE $own AS FROM 'a.parquet';
+                SELECT kind AS "the kind", count(*) AS n FROM $own GROUP BY ALL HAVING kind > 0; SELECT 'x' AS c, NULL AS z;
+                FROM $own WHERE id < 0;
+                """);
+
+        JsonNode kept = office.status(failed.path("findings").asString()).orElseThrow();
+        assertThat(RunningCluster.rows("SELECT \"the kind\", n FROM '%s/check_at_line_2/*.parquet' ORDER BY 1"
+                        .formatted(kept.path("output").asString())))
+                .containsExactly("1,10", "2,10");
+        assertThat(table(kept, "check_at_line_2_")).hasSize(1);
+    }
+
+    @Test
+    void aRecursiveCheckKeepsItsRows(Office office) {
+        JsonNode failed = office.submit("night", """
+                CREATE TABLE $own AS SELECT 1 AS i;
+                WITH RECURSIVE r(i) AS (FROM $own UNION ALL SELECT i + 1 FROM r WHERE i < 3) FROM r;
+                """);
+
+        assertThat(failed.path("error").asString()).contains("The check at line 2 found 3 rows");
+        assertThat(table(office.status(failed.path("findings").asString()).orElseThrow(), "check_at_line_2")).containsExactly("1", "2", "3");
     }
 
     @Test

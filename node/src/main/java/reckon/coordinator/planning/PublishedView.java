@@ -88,6 +88,10 @@ public final class PublishedView implements EarlierRuns {
         return new PublishedView(ledger.view().published(place), warehouse, null, replaces);
     }
 
+    public String project() {
+        return runs.project();
+    }
+
     /** For an adoption, which compares no keys and may be there to replace claims that are lost. */
     public PublishedView withoutClaims() {
         histories = index -> new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of());

@@ -14,6 +14,7 @@ import reckon.plan.Lists;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
+import reckon.planner.revise.BareChecks;
 import reckon.planner.revise.ChecksAlone;
 import reckon.schedule.RunFigures;
 import reckon.schedule.Scheduler;
@@ -21,6 +22,7 @@ import reckon.schedule.StoredWork;
 import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
 import reckon.sql.bind.Checks;
+import reckon.sql.database.Types;
 import reckon.sql.script.Script;
 
 /** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
@@ -110,6 +112,7 @@ final class LiveRun implements HostedRun {
                                         inquest.keepsRows()
                                                 ? ChecksAlone.planRowsOf(
                                                         checksIn(inquest.error()),
+new BareChecks(Checks.bareLinesIn(inquest.error())::contains, Types::fieldNames),
                                                         plan.revisable(),
                                                         plan.stages().sources())
                                                 : ChecksAlone.plan(
@@ -130,7 +133,7 @@ final class LiveRun implements HostedRun {
 
     @Override
     public boolean hasRowsToKeep(String error) {
-        return !checksIn(error).isEmpty();
+        return !checksIn(error).isEmpty() || !Checks.bareLinesIn(error).isEmpty();
     }
 
     private List<String> checksIn(String error) {

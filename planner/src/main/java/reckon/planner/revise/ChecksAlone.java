@@ -21,12 +21,12 @@ public final class ChecksAlone {
         return plan(run, sources, whole -> only(whole, checks));
     }
 
-    /** Writes the rows of these named checks as tables, and fails on none. */
-    public static Revisable.Plan planRowsOf(List<String> names, Revisable run, List<Source> sources) {
+    /** Writes the rows of these named checks and of the failed bare ones as tables, and fails on none. */
+    public static Revisable.Plan planRowsOf(List<String> names, BareChecks bare, Revisable run, List<Source> sources) {
         return plan(
                 run,
                 sources,
-                whole -> new Pipeline(
+                whole -> bare.addTo(new Pipeline(
                         whole.sources(),
                         Lists.map(
                                 whole.steps(),
@@ -37,7 +37,7 @@ public final class ChecksAlone {
                                         step.line())),
                         whole.nextColumnId(),
                         List.of(),
-                        whole.claimed()));
+                        whole.claimed())));
     }
 
     private static Revisable.Plan plan(Revisable run, List<Source> sources, UnaryOperator<Pipeline> part) {

@@ -45,7 +45,7 @@ public interface HostedRun {
     /** Answers with the encoded plan of the checks that the inquest tries next, or with none if it cannot be made. */
     void planChecks(Inquest inquest, Consumer<Optional<byte[]>> then);
 
-    /** Whether the error says that a named check has found rows. */
+    /** Whether the error says that a check has found rows. */
     default boolean hasRowsToKeep(String error) {
         return false;
     }

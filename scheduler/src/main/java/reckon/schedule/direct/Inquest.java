@@ -12,7 +12,7 @@ import reckon.plan.ReckonException;
  * @param sound so many are known to end without another error
  * @param broken so many are known not to; one more than all at first
  * @param report what the sound ones have found, or empty
- * @param keepsRows whether the search is over, and the present plan writes the rows that named checks have found
+ * @param keepsRows whether the search is over, and the present plan writes the rows that checks have found
  */
 public record Inquest(String cause, int checks, int trying, int sound, int broken, String report, boolean keepsRows) {
     /**

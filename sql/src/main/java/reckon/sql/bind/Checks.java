@@ -3,6 +3,7 @@ package reckon.sql.bind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
@@ -22,6 +23,8 @@ public final class Checks {
     private static final String MARK = "[findings] ";
 
     private static final String RAISED = "Invalid Input Error: ";
+
+    private static final Pattern BARE_LINE = Pattern.compile("(?:The check|rows: \\d+|, \\d+) at line (\\d{1,9})\\b");
 
     private final List<Definition> reports = new ArrayList<>();
 
@@ -92,6 +95,15 @@ public final class Checks {
     /** Whether the checks' report says that the one of this name has found rows. */
     public static boolean names(String report, String check) {
         return report.contains("The check " + check + " at line ") || report.contains(" in " + check + " at line ");
+    }
+
+    /** The lines of the checks without a name that, by the report, have found rows. */
+    public static List<Integer> bareLinesIn(String report) {
+        return BARE_LINE
+                .matcher(report)
+                .results()
+                .map(found -> Integer.valueOf(found.group(1)))
+                .toList();
     }
 
     private static Fragment onLine(int line, String query) {
