@@ -26,8 +26,9 @@ public record RecordedNumbers(SortedMap<String, Long> ends, PSet<String> entered
     }
 
     public RecordedNumbers and(Logbook.Entry entry) {
-        PSet<String> ids =
-                Optional.ofNullable(entry.run()).map(run -> entered.plus(run.runId())).orElse(entered);
+        PSet<String> ids = Optional.ofNullable(entry.run())
+                .map(run -> entered.plus(run.runId()))
+                .orElse(entered);
         return new RecordedNumbers(ends, ids).and(entry.series());
     }
 

@@ -19,7 +19,13 @@ import reckon.plan.published.RunProfile;
  * @param prefixes of the series that it computes
  * @param drawn the series that it drew from, which only its commit knows
  */
-record Look(String project, Set<String> tables, List<String> series, List<String> prefixes, Set<String> drawn, List<String> indexes) {
+record Look(
+        String project,
+        Set<String> tables,
+        List<String> series,
+        List<String> prefixes,
+        Set<String> drawn,
+        List<String> indexes) {
     static Look of(RunProfile profile, Collection<String> drawn) {
         IndexUse use = profile.use();
         return new Look(

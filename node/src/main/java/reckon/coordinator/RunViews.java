@@ -196,9 +196,7 @@ record RunViews(
                                 .map(check -> "The check %s found %s. The table of that name has them."
                                         .formatted(check.getKey(), Plural.of(check.getValue(), "row"))),
                         findings
-                                .map(
-                                        "The rows that its checks found are kept for a day: reckon output %s"
-                                                ::formatted)
+                                .map("The rows that its checks found are kept for a day: reckon output %s"::formatted)
                                 .stream())
                 .toList();
     }

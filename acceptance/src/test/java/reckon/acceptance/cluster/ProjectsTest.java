@@ -316,9 +316,20 @@ class ProjectsTest {
         other.night("night-1");
         cluster.writeInput("giver/b.parquet", "SELECT 7::BIGINT AS id");
         List<Object> reference = List.of(
-                "reference", cluster.pipeline(NIGHT), "--input", inputOf("giver"), "--project", "giver", "--warehouse",
-                cluster.warehouse(), "--out", folder.resolve("expected"), "--last");
-        assertThat(Reckon.call(RunningCluster.join(reference, "INV=2")).expect(2).err())
+                "reference",
+                cluster.pipeline(NIGHT),
+                "--input",
+                inputOf("giver"),
+                "--project",
+                "giver",
+                "--warehouse",
+                cluster.warehouse(),
+                "--out",
+                folder.resolve("expected"),
+                "--last");
+        assertThat(Reckon.call(RunningCluster.join(reference, "INV=2"))
+                        .expect(2)
+                        .err())
                 .contains("begin with giver/");
         Reckon.call(RunningCluster.join(reference, "giver/INV=2")).expect(0);
         assertThat(RunningCluster.rows("FROM '" + folder.resolve("expected/bills/*.parquet") + "'"))
@@ -337,7 +348,8 @@ class ProjectsTest {
                 .containsExactly("0,1", "1,2");
 
         ok(giver.http().post("/v1/runs/giver%2Fnight-1/retire", Map.of("forget", true)));
-        assertThat(giver.http().get("/v1/runs/giver%2Fnight-1/output").statusCode()).isEqualTo(404);
+        assertThat(giver.http().get("/v1/runs/giver%2Fnight-1/output").statusCode())
+                .isEqualTo(404);
         ok(other.http().get("/v1/runs/other%2Fnight-1/output"));
         assertThat(table(giver.night("night-2"), "bills")).containsExactly("7,3");
     }
@@ -348,7 +360,8 @@ class ProjectsTest {
         Tenant greedy = Tenant.create("greedy", 1);
         String sql = "CREATE TABLE t AS SELECT next_number('%s' || range, 1) AS no FROM range(%d)";
         greedy.night("all", "sql", sql.formatted("S", 10_000));
-        ok(greedy.http().post("/v1/runs", request("greedy/more", "greedy", "sql", sql.formatted("T", 1), "again", true)));
+        ok(greedy.http()
+                .post("/v1/runs", request("greedy/more", "greedy", "sql", sql.formatted("T", 1), "again", true)));
 
         assertThat(ok(greedy.http().get("/v1/runs/greedy%2Fmore?wait=600"))
                         .path("error")

@@ -162,9 +162,11 @@ class LostStagingTest {
             cluster.awaitRun("a/tuesday", "waiting_for", "reckon void a/monday");
 
             cluster.submit("b/monday", "INV");
-            assertThat(cluster.awaitEnd("b/monday").at("/series/b~1INV/first").asInt()).isEqualTo(1);
+            assertThat(cluster.awaitEnd("b/monday").at("/series/b~1INV/first").asInt())
+                    .isEqualTo(1);
             assertThat(cluster.call("void", "a/monday").expect(0).out()).contains("used no numbers");
-            assertThat(cluster.awaitEnd("a/tuesday").at("/series/a~1INV/first").asInt()).isEqualTo(1);
+            assertThat(cluster.awaitEnd("a/tuesday").at("/series/a~1INV/first").asInt())
+                    .isEqualTo(1);
             assertThat(bills()).containsExactly("1,a/tuesday-a", "1,b/monday-a", "2,a/tuesday-b", "2,b/monday-b");
         }
     }

@@ -80,7 +80,7 @@ class NamedChecksTest {
         JsonNode kept =
                 office.call(List.of("output", findings, "--json")).expect(0).json();
         assertThat(kept.path("tables").propertyNames()).containsExactly("check_at_line_4", "negative");
- assertThat(table(kept, "check_at_line_4")).containsExactly("1,501,501");
+        assertThat(table(kept, "check_at_line_4")).containsExactly("1,501,501");
         assertThat(table(kept, "negative"))
                 .isEqualTo(IntStream.rangeClosed(1, 500)
                         .mapToObj(Integer::toString)
@@ -133,14 +133,14 @@ class NamedChecksTest {
     }
 
     @Test
-    void aRecursiveCheckKeepsItsRows(Office office) {
+    void aBareCheckThatRunsWholeInDuckDbPromisesNoRows(Office office) {
         JsonNode failed = office.submit("night", """
                 CREATE TABLE $own AS SELECT 1 AS i;
                 WITH RECURSIVE r(i) AS (FROM $own UNION ALL SELECT i + 1 FROM r WHERE i < 3) FROM r;
                 """);
 
         assertThat(failed.path("error").asString()).contains("The check at line 2 found 3 rows");
-        assertThat(table(office.status(failed.path("findings").asString()).orElseThrow(), "check_at_line_2")).containsExactly("1", "2", "3");
+        assertThat(failed.has("findings")).isFalse();
     }
 
     @Test

@@ -12,10 +12,12 @@ import reckon.coordinator.records.AdmittedPlan;
 import reckon.input.Parallel;
 import reckon.plan.Lists;
 import reckon.plan.RunSettings;
+import reckon.plan.Source;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.planner.revise.BareChecks;
 import reckon.planner.revise.ChecksAlone;
+import reckon.planner.revise.Revisable;
 import reckon.schedule.RunFigures;
 import reckon.schedule.Scheduler;
 import reckon.schedule.StoredWork;
@@ -108,19 +110,8 @@ final class LiveRun implements HostedRun {
         AdmittedPlan plan = active.plan();
         var _ = Parallel.start(
                         "inquest",
-                        () -> Optional.of(plan.revised(
-                                        inquest.keepsRows()
-                                                ? ChecksAlone.planRowsOf(
-                                                        checksIn(inquest.error()),
-new BareChecks(Checks.bareLinesIn(inquest.error())::contains, Types::fieldNames),
-                                                        plan.revisable(),
-                                                        plan.stages().sources())
-                                                : ChecksAlone.plan(
-                                                        plan.revisable(),
-                                                        plan.stages().sources(),
-                                                        inquest.trying()),
-                                        inquest)
-                                .encode()))
+                        () -> checksOf(plan, inquest)
+                                .map(next -> plan.revised(next, inquest).encode()))
                 .exceptionally(failure -> {
                     LOG.warn(
                             "The checks of run {} could not be planned alone",
@@ -129,6 +120,17 @@ new BareChecks(Checks.bareLinesIn(inquest.error())::contains, Types::fieldNames)
                     return Optional.empty();
                 })
                 .thenAccept(next -> schedulersThread.execute(() -> then.accept(next)));
+    }
+
+    /** Empty if there are no rows that it could keep. */
+    private Optional<Revisable.Plan> checksOf(AdmittedPlan plan, Inquest inquest) {
+        List<Source> sources = plan.stages().sources();
+        if (!inquest.keepsRows()) {
+            return Optional.of(ChecksAlone.plan(plan.revisable(), sources, inquest.trying()));
+        }
+        var bare = new BareChecks(Checks.bareLinesIn(inquest.error())::contains, Types::fieldNames);
+        return Optional.of(ChecksAlone.planRowsOf(checksIn(inquest.error()), bare, plan.revisable(), sources))
+                .filter(rows -> !rows.planned().plan().tables().isEmpty());
     }
 
     @Override

@@ -33,10 +33,9 @@ public record BareChecks(IntPredicate hasFailedAt, Function<Type, List<String>> 
         steps.forEach(step -> taken.add(step.name().toLowerCase(Locale.ROOT)));
         int nextId = pipeline.nextColumnId();
         for (Step report : pipeline.steps()) {
-            Optional<Rel.Project> rows =
-                    report.name().startsWith(Pipeline.FINDINGS) && hasFailedAt.test(report.line())
-                            ? rowsIn(report.body(), nextId)
-                            : Optional.empty();
+            Optional<Rel.Project> rows = report.name().startsWith(Pipeline.FINDINGS) && hasFailedAt.test(report.line())
+                    ? rowsIn(report.body(), nextId)
+                    : Optional.empty();
             if (rows.isPresent()) {
                 String name = "check_at_line_" + report.line();
                 while (!taken.add(name)) {
@@ -70,7 +69,8 @@ public record BareChecks(IntPredicate hasFailedAt, Function<Type, List<String>> 
         List<String> names = fieldNames.apply(row.type());
         List<Assignment> fields = new ArrayList<>();
         for (Expr value : row.operands()) {
-            fields.add(new Assignment(new Column(firstId + fields.size(), names.get(fields.size()), value.type()), value));
+            fields.add(
+                    new Assignment(new Column(firstId + fields.size(), names.get(fields.size()), value.type()), value));
         }
         return new Rel.Project(input, fields);
     }
