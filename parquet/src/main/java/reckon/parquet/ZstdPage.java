@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ final class ZstdPage extends ByteCursor {
     /** The library refuses to look further back than this in a stream. */
     private static final int MOST_BYTES = 1 << 27;
 
-    /** Each has the library's own window, of a few megabytes. */
-    private static final BlockingDeque<MemorySegment> IDLE_CONTEXTS = new LinkedBlockingDeque<>(16);
+    /** Each has the library's own window, of a few megabytes outside the heap, so the collector may take them. */
+    private static final BlockingDeque<WeakReference<MemorySegment>> IDLE_CONTEXTS = new LinkedBlockingDeque<>(16);
 
     private final Workspace workspace;
     private final byte[] stored;
@@ -129,7 +130,7 @@ final class ZstdPage extends ByteCursor {
             move();
         }
         if (context != null) {
-            var _ = IDLE_CONTEXTS.offerFirst(context);
+            var _ = IDLE_CONTEXTS.offerFirst(new WeakReference<>(context));
             context = null;
             workspace.giveBack(stored);
         }
@@ -152,7 +153,8 @@ final class ZstdPage extends ByteCursor {
 
         /** The collector frees one that does not come back. */
         static MemorySegment context() {
-            MemorySegment idle = IDLE_CONTEXTS.pollFirst();
+            var known = IDLE_CONTEXTS.pollFirst();
+            MemorySegment idle = known == null ? null : known.get();
             try {
                 return idle != null
                         ? idle

@@ -1,0 +1,65 @@
+# Small heaps: what outlives a young collection
+
+[wide-rows.md](wide-rows.md) left the collector with a third of a small worker's processor time. The cost in time was larger: the serial collector stops all
+slots, so two workers of four slots and 750 MB stood still for 35% to 50% of each run of `wide-rows`.
+
+Other work kept the machine's load between 60 and 160 throughout, and shared the eight cores. Each figure is one run. Counts of collections are firm, CPU seconds are good to about a fifth, and times are not.
+
+## What filled the heap
+
+The heap of such a worker is 385 MB, of which 256 are old. After a full collection in a scan, 230 to 300 MB were still alive, so **every** collection was a full one, of 70 to 130 ms.
+Nearly all of that time goes on the JVM's own small objects and compiled code. Heap dumps showed who held the bytes:
+
+| Holder | MB in one worker | Remedy |
+|---|---|---|
+| Whole Parquet pages. DuckDB writes a row group's texts as one, here of 21 MB. | About 130, by arithmetic | A large page of zstd is unpacked through a window as it is read (`ZstdPage`) |
+| The scan's buffers, idle for the rest of the run | 44 | Only an 80th of the heap is kept firmly for each |
+| The first tasks' blocks of an edge that then went to disk | 15 to 45 | Cold pages follow each page that goes straight to disk |
+| The writer's three buffers for one chunk | Up to 50, by arithmetic | Long texts are written in pages of 512 KB |
+| Routers' batches, and each task's partition | 30 to 65 | They lie in lent arrays (`Loan`) |
+
+## Lending
+
+The earlier entry gave two reasons against a pool of pages. A page's planes are found from its array's end: so the page is now put **at the end** of the longer array, and the first bytes say where it starts.
+And folds and shared tables outlive their task: so only a dedup's or a window's own pages are lent, and never those of a broadcast.
+
+A loan knows its arrays only weakly, lent or free. It needs no budget, and can never be the cause of a full heap. The price is that a full collection empties it.
+
+**A wrong guess:** at first every reader's pages were lent. A join's probe side and an aggregate let each page go at once, so these died young for nothing, and lending them only made the old generation fuller.
+
+A router now orders each batch of long texts by partition as it comes, into lent arrays. The batch then dies young, and a page copies runs of texts. Waiting for memory in that copy fell from 6.3% of `dedup`'s profile to 3.4%, and the new copy takes 1.7%.
+
+| 8 million rows, serial collector: full collections | `dedup` | `join` | `group` |
+|---|---|---|---|
+| Before | 60 | 136 | 108 |
+| With windows over pages, and loans | 18 | 142 | 107 |
+
+So lending mends only what is lent. A join's table, the keys of groups and each batch in flight were still promoted, and to lend them all would mean an owner for every array in the engine.
+
+## The collector
+
+| `join`; seconds, and the pauses of both workers | Rows | s | Pauses, s | Full collections |
+|---|---|---|---|---|
+| Old code: serial | 8M | 16.4 | 15.8 | 136 |
+| The same with 48 MB of young, and no unloading of classes | 8M | 14.6 | 14.8 | 136 |
+| Parallel, four threads | 8M | 35.5 | 52.3 | 547 |
+| G1 as it comes | 8M | 13.3 | 6.4 | 46 |
+| New code: serial, 96 MB of young | 4M | 6.8 | 4.0 | 31 |
+| Serial with two survivor spaces of 64 MB, before the last three remedies | 4M | 13.2 | 11.7 | 94 |
+| G1 that begins to mark at 85%, with large survivor spaces | 4M | 4.5 | 1.2 | 3 |
+| **The same with regions of 4 MB**, under more load | 4M | 5.8 | 1.9 | 7 |
+
+G1 sizes its survivor space anew for each collection, so a task's rows die there, and it frees large arrays without a full collection. Fixed survivor spaces take their room from a heap that has none.
+With regions of 1 MB, a page of 600 KB would take a whole one, which no budget counts. Regions of 4 MB took less processor time in `number` (19.7 s against 20.9) and `batches` (27.6 against 34.8).
+
+A worker gets this G1 if it has three slots or more and under 200 MB of heap for each. One or two slots lose little by a pause of one thread, and roomier heaps seldom need a full collection; those keep [what they had](large-workers.md).
+G1 needs more memory beside the heap.
+
+The tighter the heap, the more all this gains. With 560 MB, the least for four slots, and 4 million rows:
+
+| | Before: s, CPU s, full collections | After |
+|---|---|---|
+| `dedup` | 17.6, 42, 259 | 4.6, 20, 8 |
+| `batches` | 125.8, 184, 1,163 | 9.7, 36, 21 |
+
+Cold pages go to disk as they are, so `dedup` now writes 0.38 bytes for each that it exchanges, in place of 0.32.
