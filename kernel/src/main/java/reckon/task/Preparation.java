@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.duck.Database;
 import reckon.input.scan.Scanner;
+import reckon.input.scan.Digests;
 import reckon.input.stored.RowKeeper;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -44,6 +45,7 @@ public final class Preparation {
      * @param bytes on the shelf
      * @param message why it has failed, as a run would say it
      * @param kind of that failure
+     * @param digest if one was asked for, and could be had from the same reading
      */
     public record Outcome(
             int file,
@@ -52,7 +54,8 @@ public final class Preparation {
             long bytes,
             long fetchedBytes,
             String message,
-            ReckonException.@Nullable Kind kind) {
+            ReckonException.@Nullable Kind kind,
+            Digests.@Nullable Digest digest) {
         Outcome and(Outcome later) {
             Outcome worse = later.state.compareTo(state) > 0 ? later : this;
             return new Outcome(
@@ -62,7 +65,8 @@ public final class Preparation {
                     bytes + later.bytes,
                     fetchedBytes + later.fetchedBytes,
                     worse.message,
-                    worse.kind);
+                    worse.kind,
+ digest);
         }
     }
 
@@ -73,12 +77,14 @@ public final class Preparation {
     private final BooleanSupplier cancelled;
     private final long partBytes;
     private final RowKeeper keeper;
+    private final Digests digests;
     private final Deque<Split> left = new ArrayDeque<>();
     private final Map<Integer, Outcome> outcomes = new LinkedHashMap<>();
     private @Nullable Database database;
 
     private Preparation(
-            Shelf shelf, String root, Source source, Path scratch, long memoryBytes, BooleanSupplier cancelled) {
+            Shelf shelf, String root, Source source, Map<String, String> algorithms, Path scratch, long memoryBytes, BooleanSupplier cancelled) {
+        digests = new Digests(root, algorithms);
         this.root = root;
         this.source = source;
         this.cancelled = cancelled;
@@ -101,6 +107,7 @@ public final class Preparation {
      *
      * @param source with a stable scan
      * @param files by their index in it
+     * @param algorithms by path, of the checksums that are wanted
      * @param scratch a local folder that exists
      * @param memoryBytes for DuckDB, if a file needs it
      * @return an outcome for each file, but for those that were not finished when it was cancelled
@@ -110,10 +117,11 @@ public final class Preparation {
             String root,
             Source source,
             List<Integer> files,
+            Map<String, String> algorithms,
             Path scratch,
             long memoryBytes,
             BooleanSupplier cancelled) {
-        return new Preparation(shelf, root, source, scratch, memoryBytes, cancelled).store(files);
+        return new Preparation(shelf, root, source, algorithms, scratch, memoryBytes, cancelled).store(files);
     }
 
     private List<Outcome> store(List<Integer> files) {
@@ -149,7 +157,7 @@ public final class Preparation {
         ReckonException failure = scan(List.of(split));
         if (failure != null) {
             left.removeIf(other -> other.file() == split.file());
-            add(new Outcome(split.file(), State.FAILED, 0, 0, 0, failure.getMessage(), failure.kind()));
+            add(new Outcome(split.file(), State.FAILED, 0, 0, 0, failure.getMessage(), failure.kind(), null));
         }
     }
 
@@ -164,6 +172,7 @@ public final class Preparation {
                 this::query,
                 true)) {
             rows.tell(keeper);
+            rows.takeChecksums(digests);
             while (!cancelled.getAsBoolean() && rows.next() != null) {
                 // The keeper has them.
             }
@@ -182,7 +191,9 @@ public final class Preparation {
             case TOO_YOUNG -> State.TOO_YOUNG;
             case TOO_LARGE, UNFIT -> State.TOO_LARGE;
         };
-        add(new Outcome(kept.split().file(), state, kept.rows(), kept.bytes(), kept.fetchedBytes(), "", null));
+        int file = kept.split().file();
+        Digests.Digest digest = digests.of(source.files().get(file).path());
+        add(new Outcome(file, state, kept.rows(), kept.bytes(), kept.fetchedBytes(), "", null, digest));
     }
 
     private void add(Outcome outcome) {

@@ -2,6 +2,7 @@ package reckon.site;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
@@ -28,8 +29,11 @@ public sealed interface SiteMessage {
     /** Asks for the checksums that published files have now. */
     record AskSums(long id, String warehouse, List<PublishedFile> files) implements SiteMessage {}
 
-    /** @param source with just the files whose rows are to be stored, in one bundle */
-    record AskPreparation(long id, String warehouse, String root, String project, String timeZone, Source source)
+    /**
+     * @param source with just the files whose rows are to be stored, in one bundle
+     * @param algorithms by path, of the checksums that are wanted of them
+     */
+    record AskPreparation(long id, String warehouse, String root, String project, String timeZone, Source source, Map<String, String> algorithms)
             implements SiteMessage {}
 
     /** @param outcomes of the files that were finished before a run needed the worker */

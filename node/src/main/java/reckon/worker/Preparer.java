@@ -67,6 +67,7 @@ final class Preparer {
                             ask.root(),
                             ask.source(),
                             IntStream.range(0, files.size()).boxed().toList(),
+ ask.algorithms(),
                             scratch,
                             WorkerNode.memoryOf(settings).duckBytesPerSlot(),
                             givesWay));

@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.stored.StoredFiles;
@@ -34,7 +35,7 @@ final class Shelving {
                     .filter(_ -> dice.percent(70))
                     .boxed()
                     .toList();
-            var _ = Preparation.store(shelf, input.toString(), source, files, scratch, 1 << 28, () -> false);
+            var _ = Preparation.store(shelf, input.toString(), source, files, Map.of(), scratch, 1 << 28, () -> false);
         }
         Pipeline hinted = pipeline.withSources(Lists.map(
                 pipeline.sources(),

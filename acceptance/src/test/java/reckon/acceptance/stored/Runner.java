@@ -64,7 +64,7 @@ final class Runner implements RemoteSite, AutoCloseable {
                     .filter(file -> !stored.isWhole(file))
                     .boxed()
                     .toList();
-            var _ = Preparation.store(shelf, root, source, files, scratch, 1 << 28, () -> left.decrementAndGet() < 0);
+            var _ = Preparation.store(shelf, root, source, files, Map.of(), scratch, 1 << 28, () -> left.decrementAndGet() < 0);
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -171,7 +172,7 @@ class WhatIsStoredTest {
                 engine.bound(sql, (bound, _) -> Rewriter.withStableScans(bound).sources())) {
             List<Integer> files =
                     IntStream.range(0, source.files().size()).boxed().toList();
-            var _ = Preparation.store(shelf, engine.input().toString(), source, files, folder, 1 << 28, () -> false);
+            var _ = Preparation.store(shelf, engine.input().toString(), source, files, Map.of(), folder, 1 << 28, () -> false);
         }
     }
 

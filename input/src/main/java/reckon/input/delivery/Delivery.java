@@ -113,6 +113,13 @@ public final class Delivery {
         return Lists.join(shortcomings(), checksums.isEmpty() ? List.of() : comparison.compare(pinned, found));
     }
 
+    /** @param beside as for {@link #requireAsListed} */
+    public ScannedChecksums whileScanning(Map<String, String> beside) {
+        Map<String, String> all = new HashMap<>(beside);
+        all.putAll(checksums);
+        return new ScannedChecksums(files, all);
+    }
+
     /** Whether the files are complete, as far as a run would see. It may wait as {@link #awaitWriters} does. */
     public boolean isAtRest(Source source) {
         try {

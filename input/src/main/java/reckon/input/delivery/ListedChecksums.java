@@ -62,7 +62,7 @@ final class ListedChecksums {
                 true,
                 (machine, copy) -> judge(machine, copy, faults, verified),
                 this::allHaveAnswered);
-        verified.keep();
+        verified.keepSoon();
         for (String path : listed.keySet()) {
             if (faults.isEmpty() && !answered.containsKey(path)) {
                 throw files.unanswered(path);

@@ -68,17 +68,21 @@ public final class VerifiedChecksums {
     }
 
     /** Stores what was confirmed, without waiting for that. */
+    public void keepSoon() {
+        if (!read.isEmpty()) {
+            shelf.later(this::keep);
+        }
+    }
+
     public void keep() {
         if (read.isEmpty()) {
             return;
         }
-        shelf.later(() -> {
-            try (Bundle bundle = shelf.create(group, Scratch.made())) {
-                read.stream().filter(this::hasStood).forEach(asked -> bundle.add(nameOf(asked), new byte[0]));
-                var _ = bundle.finishOrDrop();
-            }
-            shelf.compact(group, Scratch.made());
-        });
+        try (Bundle bundle = shelf.create(group, Scratch.made())) {
+            read.stream().filter(this::hasStood).forEach(asked -> bundle.add(nameOf(asked), new byte[0]));
+            var _ = bundle.finishOrDrop();
+        }
+        shelf.compact(group, Scratch.made());
     }
 
     private boolean hasStood(Asked asked) {

@@ -122,6 +122,11 @@ public final class Scanner implements BatchStream {
         splits.fetchAhead(hasTime);
     }
 
+    /** Likewise. */
+    public void takeChecksums(Digests wanted) {
+        splits.takeChecksums(wanted);
+    }
+
     /** The rows read or skipped so far, before any filter. */
     public long inputRows() {
         return inputRows + skippedRows;

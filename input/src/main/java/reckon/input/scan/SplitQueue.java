@@ -7,6 +7,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.format.FileFormat;
@@ -44,6 +45,7 @@ final class SplitQueue implements AutoCloseable {
     private final BiFunction<Opened, Split, OpenSplit> start;
     private final Deque<Future<Opened>> opening = new ArrayDeque<>();
     private final Deque<OpenSplit> started = new ArrayDeque<>();
+    private @Nullable Digests digests;
     private int position;
     private long aheadBytes;
 
@@ -59,6 +61,10 @@ final class SplitQueue implements AutoCloseable {
         this.cached = cached;
         this.start = start;
         pins = new Pins(source);
+    }
+
+    void takeChecksums(Digests wanted) {
+        digests = wanted;
     }
 
     boolean hasMore() {
@@ -110,14 +116,14 @@ final class SplitQueue implements AutoCloseable {
     }
 
     private long bytesOf(int index) {
-        long chunks = (long) source.files().get(splits.get(index).file()).pieces()
-                * source.fields().size();
-        return SPLIT_BYTES + CHUNK_BYTES * chunks;
+        Source.PinnedFile file = source.files().get(splits.get(index).file());
+        long chunks = (long) file.pieces() * source.fields().size();
+        return SPLIT_BYTES + CHUNK_BYTES * chunks + (digests == null ? 0 : digests.heldBytes(file));
     }
 
     private Opened open(int index) {
         Pin pin = pins.get(splits.get(index).file());
-        HashedFile file = new HashedFile(store, pin.entryIn(store));
+        HashedFile file = new HashedFile(store, pin.entryIn(store), entry -> digests == null ? store.open(entry) : digests.open(store, entry));
         try {
             if (!cached) {
                 file.bypassCache();

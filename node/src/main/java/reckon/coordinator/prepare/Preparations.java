@@ -8,6 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import reckon.task.Preparation;
+import reckon.input.delivery.ScannedChecksums;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
@@ -99,23 +102,25 @@ public final class Preparations {
             return none;
         }
         Pass pass = new Pass(request, now, unreadable.values());
+        Delivery delivery = new Delivery(arrived.input(), request.expect());
+        ScannedChecksums checksums = delivery.whileScanning(arrived.checksums());
         turn.lock();
         try {
-            store(request, arrived, pass);
+            store(request, arrived, pass, checksums);
+            checksums.keep();
         } finally {
             turn.unlock();
             settle(request, pass);
         }
-        Delivery delivery = new Delivery(arrived.input(), request.expect());
         pass.preparable().forEach(files -> excuseUnfinished(files, delivery));
-        // Reading files whole for their checksums can wait until their rows are stored.
+        // Reading the other files whole for their checksums can wait until all rows are stored.
         if (pass.readiness(null).pendingFiles() == 0) {
             pass.addFaults(delivery.faultsSoFar(arrived.sources(), arrived.checksums()));
         }
         return settle(request, pass);
     }
 
-    private void store(PipelineRequest request, Arrived arrived, Pass pass) {
+    private void store(PipelineRequest request, Arrived arrived, Pass pass, ScannedChecksums checksums) {
         Shelf shelf = Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()));
         Map<StableScan, Set<Source.PinnedFile>> large;
         synchronized (latest) {
@@ -136,11 +141,11 @@ public final class Preparations {
         long endNanos = System.nanoTime() + LONGEST_PASS.toNanos();
         BooleanSupplier isOver =
                 () -> System.nanoTime() - endNanos > 0 || requests.publisher().isClosed();
-        pass.preparable().forEach(files -> Dealing.deal(files, slotsFor(request), isOver));
+        pass.preparable().forEach(files -> Dealing.deal(files, slotsFor(request, checksums), isOver));
     }
 
     /** The first slot of each worker, then the second, so that a few batches are spread over the machines. */
-    private List<Dealing.Slot> slotsFor(PipelineRequest request) {
+    private List<Dealing.Slot> slotsFor(PipelineRequest request, ScannedChecksums checksums) {
         List<WorkerInfo> workers = requests.scheduler().workers().stream()
                 .filter(view -> view.alive() && view.sitsOut() == null)
                 .map(WorkerView::worker)
@@ -150,12 +155,21 @@ public final class Preparations {
         for (int slot = 0; slot < most; slot++) {
             for (WorkerInfo worker : workers) {
                 if (slot < worker.slots()) {
-                    slots.add(batch -> Parallel.await(sites.prepare(
-                            worker.address(), request.root(), request.project(), request.timeZone(), batch)));
+                    slots.add(batch -> prepare(worker, request, batch, checksums));
                 }
             }
         }
         return slots;
+    }
+
+    private Optional<List<Preparation.Outcome>> prepare(
+            WorkerInfo worker, PipelineRequest request, Source batch, ScannedChecksums checksums) {
+        Optional<List<Preparation.Outcome>> outcomes = Parallel.await(sites.prepare(
+                worker.address(), request.root(), request.project(), request.timeZone(), batch, checksums.wantedOf(batch.files())));
+        for (Preparation.Outcome outcome : outcomes.orElse(List.of())) {
+            checksums.note(batch.files().get(outcome.file()).path(), outcome.digest());
+        }
+        return outcomes;
     }
 
     /** A line that its writer has not ended yet is no bad value, nor is a file that has been replaced or withdrawn since. */

@@ -89,7 +89,7 @@ class DealingTest {
         List<Integer> done =
                 IntStream.range(0, Math.min(most, batch.files().size())).boxed().toList();
         read.addAll(Lists.map(done, batch.files()::get));
-        return Optional.of(Lists.map(done, file -> new Preparation.Outcome(file, state, 1, 1, 1, "", null)));
+        return Optional.of(Lists.map(done, file -> new Preparation.Outcome(file, state, 1, 1, 1, "", null, null)));
     }
 
     private static Optional<List<Preparation.Outcome>> refuse() {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -37,10 +38,14 @@ public final class HashedFile implements OpenFile {
     private ByteRange latest = NOTHING;
 
     public HashedFile(Store store, Store.Entry entry) {
+        this(store, entry, store::open);
+    }
+
+    public HashedFile(Store store, Store.Entry entry, Function<Store.Entry, OpenFile> opener) {
         this.store = store;
         this.entry = entry;
         stamp = store.stamp(entry);
-        file = store.open(entry);
+        file = opener.apply(entry);
         hash = new ReadHash(file.size());
     }
 
