@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.duck.Database;
-import reckon.input.scan.Scanner;
 import reckon.input.scan.Digests;
+import reckon.input.scan.Scanner;
 import reckon.input.stored.RowKeeper;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -66,7 +66,7 @@ public final class Preparation {
                     fetchedBytes + later.fetchedBytes,
                     worse.message,
                     worse.kind,
- digest);
+                    digest);
         }
     }
 
@@ -83,7 +83,13 @@ public final class Preparation {
     private @Nullable Database database;
 
     private Preparation(
-            Shelf shelf, String root, Source source, Map<String, String> algorithms, Path scratch, long memoryBytes, BooleanSupplier cancelled) {
+            Shelf shelf,
+            String root,
+            Source source,
+            Map<String, String> algorithms,
+            Path scratch,
+            long memoryBytes,
+            BooleanSupplier cancelled) {
         digests = new Digests(root, algorithms);
         this.root = root;
         this.source = source;

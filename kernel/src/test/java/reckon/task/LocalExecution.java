@@ -36,6 +36,13 @@ public final class LocalExecution implements AutoCloseable {
     public record FinishedTask(
             int stage, int task, TaskReport report, long receivedRows, double seconds, long processorNanos) {}
 
+    /** Stands between the execution and each task. */
+    public interface Shortcut {
+        Shortcut NONE = (_, _, ports, compute) -> compute.apply(ports);
+
+        TaskReport run(Stage stage, int task, TaskPorts ports, Function<TaskPorts, TaskReport> compute);
+    }
+
     private final Path scratch;
     private final Kernel kernel;
     private final ExecutorService threads;
@@ -69,14 +76,19 @@ public final class LocalExecution implements AutoCloseable {
     /** Writes {@code out/table/*.parquet}, or throws the failure of the first task that failed. */
     public List<FinishedTask> run(
             StagePlan plan, Path input, Path out, String timeZone, SortedMap<String, Long> series) {
+        return run(plan, input.toString(), out, timeZone, series, Shortcut.NONE);
+    }
+
+    public List<FinishedTask> run(
+            StagePlan plan, String root, Path out, String timeZone, SortedMap<String, Long> series, Shortcut shortcut) {
         Path home = scratch.resolve("output");
         String warehouse = home.resolve("warehouse").toString();
-        RunSettings settings = new RunSettings("local-" + runs++, input.toString(), warehouse, timeZone, series, 0);
+        RunSettings settings = new RunSettings("local-" + runs++, root, warehouse, timeZone, series, 0);
         try {
             List<FinishedTask> finished = new ArrayList<>();
             MemoryExchange exchange = new MemoryExchange(plan, Integer.MAX_VALUE);
             for (Stage stage : plan.stages()) {
-                finished.addAll(runStage(plan, settings, stage, exchange));
+                finished.addAll(runStage(plan, settings, stage, exchange, shortcut));
                 exchange.stageDone(stage);
             }
             for (StagePlan.Table table : plan.tables()) {
@@ -91,10 +103,11 @@ public final class LocalExecution implements AutoCloseable {
         }
     }
 
-    private List<FinishedTask> runStage(StagePlan plan, RunSettings settings, Stage stage, MemoryExchange exchange) {
+    private List<FinishedTask> runStage(
+            StagePlan plan, RunSettings settings, Stage stage, MemoryExchange exchange, Shortcut shortcut) {
         List<CompletableFuture<FinishedTask>> tasks = IntStream.range(0, stage.tasks())
-                .mapToObj(task ->
-                        CompletableFuture.supplyAsync(() -> runTask(plan, settings, stage, task, exchange), threads))
+                .mapToObj(task -> CompletableFuture.supplyAsync(
+                        () -> runTask(plan, settings, stage, task, exchange, shortcut), threads))
                 .toList();
         try {
             CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)).join();
@@ -104,17 +117,22 @@ public final class LocalExecution implements AutoCloseable {
         }
     }
 
-    private FinishedTask runTask(StagePlan plan, RunSettings settings, Stage stage, int task, MemoryExchange exchange) {
+    private FinishedTask runTask(
+            StagePlan plan, RunSettings settings, Stage stage, int task, MemoryExchange exchange, Shortcut shortcut) {
         long startNanos = System.nanoTime();
         long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        TaskReport report = kernel.run(
-                        plan,
-                        settings,
-                        stage.id(),
-                        task,
-                        stage.id() + "-" + task,
-                        foldedAhead(stage, task, exchange.ports(task, () -> false)))
-                .store();
+        TaskReport report = shortcut.run(
+                stage,
+                task,
+                exchange.ports(task, () -> false),
+                ports -> kernel.run(
+                                plan,
+                                settings,
+                                stage.id(),
+                                task,
+                                stage.id() + "-" + task,
+                                foldedAhead(stage, task, ports))
+                        .store());
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         return new FinishedTask(
                 stage.id(),

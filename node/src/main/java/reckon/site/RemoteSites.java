@@ -105,11 +105,17 @@ public final class RemoteSites {
 
     /** Has a worker store the rows of a source's files. The answer is empty if it stays silent. */
     public CompletableFuture<Optional<List<Preparation.Outcome>>> prepare(
-            String address, String root, String project, String timeZone, Source source, Map<String, String> algorithms) {
+            String address,
+            String root,
+            String project,
+            String timeZone,
+            Source source,
+            Map<String, String> algorithms) {
         return call(
                         address,
                         TIMEOUT.multipliedBy(2),
-                        id -> new SiteMessage.AskPreparation(id, warehouse, root, project, timeZone, source, algorithms))
+                        id -> new SiteMessage.AskPreparation(
+                                id, warehouse, root, project, timeZone, source, algorithms))
                 .thenApply(answer -> answer.map(prepared -> ((SiteMessage.Prepared) prepared).outcomes()));
     }
 

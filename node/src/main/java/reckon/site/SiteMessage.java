@@ -33,7 +33,14 @@ public sealed interface SiteMessage {
      * @param source with just the files whose rows are to be stored, in one bundle
      * @param algorithms by path, of the checksums that are wanted of them
      */
-    record AskPreparation(long id, String warehouse, String root, String project, String timeZone, Source source, Map<String, String> algorithms)
+    record AskPreparation(
+            long id,
+            String warehouse,
+            String root,
+            String project,
+            String timeZone,
+            Source source,
+            Map<String, String> algorithms)
             implements SiteMessage {}
 
     /** @param outcomes of the files that were finished before a run needed the worker */

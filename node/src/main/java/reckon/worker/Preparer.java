@@ -67,7 +67,7 @@ final class Preparer {
                             ask.root(),
                             ask.source(),
                             IntStream.range(0, files.size()).boxed().toList(),
- ask.algorithms(),
+                            ask.algorithms(),
                             scratch,
                             WorkerNode.memoryOf(settings).duckBytesPerSlot(),
                             givesWay));

@@ -14,18 +14,33 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.plan.ExpectedFile;
+import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.sql.Sql;
 import reckon.sql.database.Databases;
+import reckon.work.Scope;
 
 /** An input and its pipeline, which change in one way at a time. */
 final class Depots implements AutoCloseable {
+    /** Those that are not Parquet. */
+    static final int OTHER_FILES = 4;
+
     /** With fewer, admission does not look at the shelf. */
-    private static final int SMALL_FILES = 33;
+    private static final int SMALL_FILES = 34;
 
     private static final int PIECE_ROWS = 4096;
     private static final FileTime WRITTEN = FileTime.from(Instant.parse("2027-01-04T00:00:00Z"));
+    private static final String NARROW = "events/0.parquet";
     private static final String LARGE = "events/large.parquet";
 
     enum Change {
@@ -36,6 +51,20 @@ final class Depots implements AutoCloseable {
         CORRECT,
         /** Likewise, but with another footer. */
         CORRECT_SMALL,
+        /** Or with another time. */
+        CORRECT_LATER,
+        /** Or with another size. */
+        GROW,
+        CORRECT_JSON,
+        CORRECT_AVRO,
+        EXCLUDE,
+        PROJECT,
+        BUILD,
+        SWAP_COLUMNS,
+        /** A column is a file's path, or the key of its folder. */
+        ORIGIN,
+        /** A file that lacks a column is refused. */
+        BY_POSITION,
         /** A new file gives a column a wider type. */
         WIDEN,
         FILTER,
@@ -51,7 +80,14 @@ final class Depots implements AutoCloseable {
         /** The file is corrected, and its list is not. */
         STALE_CHECKSUM,
         /** Another folder has the same paths, sizes and times. */
-        ROOT
+        ROOT,
+        ROOT_WITH_OLD_LIST,
+        CHECKSUM_OF_ANOTHER;
+
+        boolean mayFail() {
+            return List.of(BY_POSITION, SPOIL, WRONG_CHECKSUM, STALE_CHECKSUM, ROOT_WITH_OLD_LIST, CHECKSUM_OF_ANOTHER)
+                    .contains(this);
+        }
     }
 
     private final Path folder;
@@ -67,6 +103,15 @@ final class Depots implements AutoCloseable {
     private String nothing = "n/a";
     private boolean readsText;
     private String listed = "";
+    private String copiesChecksum = "";
+    private String excluded = "";
+    private String project = "";
+    private String build = "first";
+    private boolean swaps;
+    private boolean readsPath;
+    private boolean byName = true;
+    private int tolls;
+    private int scales;
 
     Depots(Path folder, Random random) throws IOException, SQLException {
         this.folder = Files.createDirectories(folder);
@@ -84,6 +129,14 @@ final class Depots implements AutoCloseable {
         return root;
     }
 
+    String rootWithExclusions() {
+        return new Mounts(root.toString(), new TreeMap<>(), excluded.isEmpty() ? List.of() : List.of(excluded)).root();
+    }
+
+    Scope scope() {
+        return new Scope(project, build, zone);
+    }
+
     String zone() {
         return zone;
     }
@@ -93,28 +146,51 @@ final class Depots implements AutoCloseable {
     }
 
     String sql() {
+        return sql("'events/*.parquet'", "read_avro('scales.avro')");
+    }
+
+    /** The reference knows neither exclusions nor Avro. */
+    String referenceSql() {
+        List<String> paths = Lists.filter(List.copyOf(versions.keySet()), path -> !path.equals(excluded));
+        return sql("[" + Sql.commas(paths, Sql::literal) + "]", """
+                (SELECT i::INT AS id, (i %% 25)::INT AS kind, (i // 2 %% 5)::INT AS leg, ((7 * i + %d) %% 10)::INT AS cents
+                 FROM range(1000) t(i))""".formatted(scales));
+    }
+
+    private String sql(String events, String weighings) {
+        String words = "read_csv('origin=north/words.csv', header = false, columns = {%s}, %s)"
+                .formatted(
+                        swaps ? "b: 'VARCHAR', a: 'VARCHAR'" : "a: 'VARCHAR', b: 'VARCHAR'",
+                        readsPath ? "hive_partitioning = false, filename = 'origin'" : "hive_partitioning = true");
         return """
                 CREATE MACRO is_light(kg) AS kg < %d;
-                CREATE TABLE charges AS SELECT id, %s AS amount, typeof(tag) AS tag_type, tag::VARCHAR AS tag
-                FROM read_parquet('events/*.parquet', union_by_name = true, binary_as_string = %s)
-                WHERE kind = %d AND leg >= CAST(getvariable('leg') AS INTEGER) AND is_light(kg);
+                CREATE TABLE charges AS SELECT id, sum(%s) AS amount, max(typeof(tag)) AS tag_type, max(tag::VARCHAR) AS tag
+                FROM read_parquet(%s, union_by_name = %s, binary_as_string = %s)
+                WHERE kind = %d AND leg >= CAST(getvariable('leg') AS INTEGER) AND is_light(kg) GROUP BY id;
                 CREATE TABLE remarks AS SELECT id, epoch(seen) AS seen, remark
                 FROM read_csv('remarks.csv', header = true, nullstr = '%s',
                     columns = {id: 'INTEGER', kind: 'INTEGER', seen: 'TIMESTAMPTZ', remark: 'VARCHAR'})
-                WHERE kind = 3;
-                """.formatted(macroLimit, measure, readsText, kind, nothing);
+                WHERE kind = 3
+                UNION ALL SELECT id, cents, NULL FROM read_json('tolls.jsonl', columns = {id: 'INTEGER', kind: 'INTEGER', cents: 'INTEGER'})
+                WHERE kind = 3
+                UNION ALL SELECT id, cents, NULL FROM (
+                    FROM %s QUALIFY row_number() OVER (PARTITION BY id // 2, leg ORDER BY cents, id) = 1)
+                WHERE kind = 3
+                UNION ALL SELECT count(*), NULL, a || b || origin FROM %s GROUP BY ALL;
+                """.formatted(macroLimit, measure, events, byName, readsText, kind, nothing, weighings, words);
     }
 
-    /** Only the large file has a checksum. */
+    /** Only the large file has a right checksum. */
     List<ExpectedFile> list() {
         return versions.keySet().stream()
-                .map(path -> new ExpectedFile(path, null, path.equals(LARGE) ? listed : null))
+                .map(path ->
+                        new ExpectedFile(path, null, path.equals(LARGE) || path.equals(copiesChecksum) ? listed : null))
                 .toList();
     }
 
     void apply(Change change) throws IOException, SQLException {
         List<String> small = new ArrayList<>(versions.keySet());
-        small.remove(LARGE);
+        small.removeAll(List.of(LARGE, NARROW, excluded));
         String any = small.get(random.nextInt(small.size()));
         switch (change) {
             case NOTHING -> {}
@@ -126,6 +202,20 @@ final class Depots implements AutoCloseable {
             }
             case CORRECT -> write(LARGE, versions.get(LARGE) + 1);
             case CORRECT_SMALL -> write(any, versions.get(any) + 1);
+            case CORRECT_LATER -> {
+                write(LARGE, versions.get(LARGE) + 1);
+                Files.setLastModifiedTime(root.resolve(LARGE), FileTime.fromMillis(WRITTEN.toMillis() + 5000));
+            }
+            case GROW -> write(any, versions.get(any), 300);
+            case CORRECT_JSON -> writeTolls(++tolls);
+            case CORRECT_AVRO -> writeScales(++scales);
+            case EXCLUDE -> excluded = any;
+            case PROJECT -> project += "p";
+            case BUILD -> build += "b";
+            case SWAP_COLUMNS -> swaps = !swaps;
+            case ORIGIN -> readsPath = !readsPath;
+            case BY_POSITION -> byName = false;
+            case CHECKSUM_OF_ANOTHER -> copiesChecksum = any;
             case WIDEN -> {
                 if (versions.remove("events/wide.parquet") == null) {
                     write("events/wide.parquet", 0);
@@ -147,10 +237,12 @@ final class Depots implements AutoCloseable {
                 write(LARGE, versions.get(LARGE) + 1);
                 listed = before;
             }
-            case ROOT -> {
+            case ROOT, ROOT_WITH_OLD_LIST -> {
+                String before = listed;
                 root = folder.resolve("root-" + random.nextInt(1_000_000));
                 versions.replaceAll((_, version) -> version + 1);
                 writeAll();
+                listed = change == Change.ROOT ? listed : before;
             }
         }
         awaitTick();
@@ -159,7 +251,12 @@ final class Depots implements AutoCloseable {
     /** Takes away whatever fails a run. */
     void mend() throws IOException {
         listed = checksum();
-        writeRemarks(-1);
+        copiesChecksum = "";
+        byName = true;
+        if (Files.readString(root.resolve("remarks.csv")).contains("soon")) {
+            writeRemarks(-1);
+            awaitTick();
+        }
     }
 
     /** Nothing is stored of a file whose folder's clock has not moved on. */
@@ -175,18 +272,25 @@ final class Depots implements AutoCloseable {
             write(file.getKey(), file.getValue());
         }
         writeRemarks(-1);
+        writeTolls(tolls);
+        writeScales(scales);
+        Files.createDirectories(root.resolve("origin=north"));
+        writeText("origin=north/words.csv", "x1,y2\n".repeat(2000));
         awaitTick();
     }
 
     /** Each version has the same values in each piece, in other rows. */
     private void write(String path, int version) throws IOException, SQLException {
+        write(path, version, path.equals(LARGE) ? 3 * PIECE_ROWS : 200);
+    }
+
+    private void write(String path, int version, int rows) throws IOException, SQLException {
         versions.put(path, version);
-        int rows = path.equals(LARGE) ? 3 * PIECE_ROWS : 200;
         int piece = Math.min(rows, PIECE_ROWS);
         Databases.execute(database, """
                 COPY (SELECT %1$d + i AS id, (i %% 25)::INTEGER AS kind, (i // 25 %% 2)::INTEGER AS leg, (i %% 97)::INTEGER AS kg,
-                             (i // %2$d * %2$d + (i + %3$d) %% %2$d)::%4$s AS cents, (7 * i)::INTEGER AS fee,
-                             '\\xC3\\xA9'::BLOB AS tag, md5(i::VARCHAR) AS note
+                             (i // %2$d * %2$d + (i + %3$d) %% %2$d)::%4$s AS cents, (7 * cents)::INTEGER AS fee,
+                             '\\xC3\\xA9'::BLOB AS %8$s, md5(i::VARCHAR) AS note
                       FROM range(%5$d) t(i) ORDER BY i)
                 TO %6$s (COMPRESSION uncompressed, ROW_GROUP_SIZE %7$d)""".formatted(
                         Math.abs(path.hashCode() % 1000) * 100_000L,
@@ -195,7 +299,8 @@ final class Depots implements AutoCloseable {
                         path.contains("wide") ? "DECIMAL(30, 2)" : "INTEGER",
                         rows,
                         Sql.literal(root.resolve(path).toString()),
-                        PIECE_ROWS));
+                        PIECE_ROWS,
+                        path.equals(NARROW) ? "label" : "tag"));
         Files.setLastModifiedTime(root.resolve(path), WRITTEN);
         if (path.equals(LARGE)) {
             listed = checksum();
@@ -216,7 +321,46 @@ final class Depots implements AutoCloseable {
                             row == badRow ? "soon" : "2027-01-04 12:00:00",
                             row % 2 == 0 ? "n/a" : "none"));
         }
-        Files.setLastModifiedTime(Files.writeString(root.resolve("remarks.csv"), text), WRITTEN);
+        writeText("remarks.csv", text);
+    }
+
+    private void writeTolls(int version) throws IOException {
+        writeText(
+                "tolls.jsonl",
+                IntStream.range(0, 300)
+                        .mapToObj(
+                                row -> "{\"id\":%d,\"kind\":%d,\"cents\":%d}\n".formatted(row, row % 25, version % 10))
+                        .collect(Collectors.joining()));
+    }
+
+    private void writeText(String path, CharSequence text) throws IOException {
+        Files.setLastModifiedTime(Files.writeString(root.resolve(path), text), WRITTEN);
+    }
+
+    /** Their filter has to wait for a dedup, so a preparation puts them into piles. */
+    private void writeScales(int version) throws IOException {
+        Schema schema = SchemaBuilder.record("scale")
+                .fields()
+                .requiredInt("id")
+                .requiredInt("kind")
+                .requiredInt("leg")
+                .requiredInt("cents")
+                .requiredString("note")
+                .endRecord();
+        Path file = root.resolve("scales.avro");
+        try (var writer =
+                new DataFileWriter<>(new GenericDatumWriter<GenericRecord>(schema)).create(schema, file.toFile())) {
+            for (int row = 0; row < 1000; row++) {
+                writer.append(new GenericRecordBuilder(schema)
+                        .set("id", row)
+                        .set("kind", row % 25)
+                        .set("leg", row / 2 % 5)
+                        .set("cents", (7 * row + version) % 10)
+                        .set("note", "weighed at the gate")
+                        .build());
+            }
+        }
+        Files.setLastModifiedTime(file, WRITTEN);
     }
 
     @Override

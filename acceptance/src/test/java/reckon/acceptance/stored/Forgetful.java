@@ -20,12 +20,12 @@ import reckon.work.Scope;
 import reckon.work.Shelf;
 
 /**
- * A shelf whose names lack one part.
+ * A shelf whose names lack some parts.
  *
- * @param lacking a record's simple name and a component's, as in {@code Pin.layout}; or nothing
+ * @param lacking each a record's simple name and a component's, as in {@code Pin.layout}
  * @param named gets each record that a name is made of
  */
-record Forgetful(Shelf shelf, String lacking, Set<Class<?>> named) implements Shelf {
+record Forgetful(Shelf shelf, Set<String> lacking, Set<Class<?>> named) implements Shelf {
     @Override
     public Name name(Record parts, UnaryOperator<Object> standIn) {
         named.add(parts.getClass());
@@ -33,12 +33,13 @@ record Forgetful(Shelf shelf, String lacking, Set<Class<?>> named) implements Sh
     }
 
     private Object without(Object part) {
-        if (!lacking.startsWith(part.getClass().getSimpleName() + ".")) {
+        String start = part.getClass().getSimpleName() + ".";
+        if (lacking.stream().noneMatch(each -> each.startsWith(start))) {
             return part;
         }
         List<Object> others = new ArrayList<>();
         for (RecordComponent component : part.getClass().getRecordComponents()) {
-            if (!lacking.endsWith("." + component.getName())) {
+            if (!lacking.contains(start + component.getName())) {
                 others.add(read(component.getAccessor(), part));
             }
         }

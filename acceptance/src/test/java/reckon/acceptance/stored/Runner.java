@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import reckon.input.catalog.Catalog;
 import reckon.input.delivery.Delivery;
 import reckon.input.delivery.InputFiles;
+import reckon.input.delivery.ScannedChecksums;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
@@ -26,7 +27,9 @@ import reckon.input.stored.StoredFiles;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Scanned;
+import reckon.plan.ShelfHints;
 import reckon.plan.Source;
+import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
 import reckon.planner.Statistics;
 import reckon.planner.driver.Planner;
@@ -42,12 +45,19 @@ import reckon.work.Shelf;
 final class Runner implements RemoteSite, AutoCloseable {
     static final String FILE = "story.sql";
 
+    /**
+     * @param batches how many are prepared first, before that node dies
+     * @param rowsPerTask moves the splits
+     */
+    record Way(int batches, long rowsPerTask, boolean checkpoints) {}
+
     private static final PlanOptions OPTIONS = PlanOptions.defaults(new PlanOptions.Cluster(2, 2, 4, 1L << 30));
 
     private final Path scratch;
     private final LocalSite site = new LocalSite();
     private final LocalExecution execution;
     private final AtomicInteger opened = new AtomicInteger();
+    private final AtomicInteger restored = new AtomicInteger();
     private volatile Shelf current = Shelf.none();
 
     Runner(Path scratch) {
@@ -55,67 +65,75 @@ final class Runner implements RemoteSite, AutoCloseable {
         execution = new LocalExecution(scratch.resolve("tasks"), 1, MemorySplit.of(1L << 30, 1), _ -> current);
     }
 
-    private void prepare(Depots depots, Pipeline bound, Shelf shelf, int batches) {
+    private void prepare(String root, Pipeline bound, Shelf shelf, int batches, ScannedChecksums checksums) {
         AtomicInteger left = new AtomicInteger(batches);
         for (Source source : bound.sources()) {
-            String root = depots.root().toString();
             StoredFiles stored = StoredFiles.find(shelf, root, source);
             List<Integer> files = IntStream.range(0, source.files().size())
                     .filter(file -> !stored.isWhole(file))
                     .boxed()
                     .toList();
-            var _ = Preparation.store(shelf, root, source, files, Map.of(), scratch, 1 << 28, () -> left.decrementAndGet() < 0);
+            Map<String, String> wanted = checksums.wantedOf(Lists.map(files, source.files()::get));
+            Preparation.store(shelf, root, source, files, wanted, scratch, 1 << 28, () -> left.decrementAndGet() < 0)
+                    .forEach(outcome ->
+                            checksums.note(source.files().get(outcome.file()).path(), outcome.digest()));
+        }
+        checksums.keep();
+    }
+
+    /** @param batches how many are prepared between binding and the comparison with the list */
+    Pipeline admit(Depots depots, Shelf shelf, int batches) {
+        opened.set(0);
+        String root = depots.rootWithExclusions();
+        InputSite spread = new SpreadSite(site, new TreeMap<>(Map.of("worker", this))).remembering(shelf);
+        try (Catalog catalog =
+                Catalog.shared(spread, root, scratch.resolve("warehouse").toString())) {
+            Pipeline bound = Rewriter.withStableScans(Binder.bind(
+                    FILE,
+                    depots.sql(),
+                    new BindSettings(depots.variables(), Instant.EPOCH, depots.zone()),
+                    catalog::pin));
+            Delivery delivery = new Delivery(new InputFiles(root, spread, new TreeMap<>()), depots.list());
+            if (batches > 0) {
+                prepare(root, bound, shelf, batches, delivery.whileScanning(Map.of()));
+            }
+            delivery.requireAsListed(bound.sources(), Map.of());
+            return bound;
         }
     }
 
-    /**
-     * @param batches how many are prepared first, before that node dies
-     * @param rowsPerTask moves the splits
-     */
-    List<Scanned> run(Depots depots, Shelf shelf, int batches, long rowsPerTask, Path out) {
-        Pipeline bound = admit(depots, shelf);
-        prepare(depots, bound, shelf, batches);
+    List<Scanned> run(Depots depots, Shelf shelf, Way way, Path out) {
+        String root = depots.rootWithExclusions();
+        Pipeline bound = admit(depots, shelf, way.batches());
+        // As the notes of an earlier plan would, so that its checkpoints are met.
+        boolean keepsSplits = way.checkpoints() && way.batches() == 0;
         Pipeline hinted = !shelf.keeps()
                 ? bound
                 : bound.withSources(Lists.map(
                         bound.sources(),
                         source -> source.withHints(
-                                StoredFiles.find(shelf, depots.root().toString(), source)
-                                        .hints())));
+                                keepsSplits
+                                        ? ShelfHints.NONE
+                                        : StoredFiles.find(shelf, root, source).hints())));
         current = shelf;
-        return execution
-                .run(
-                        Planner.plan(hinted, Statistics.NONE, OPTIONS.withRowsPerTask(rowsPerTask))
-                                .plan(),
-                        depots.root(),
-                        out,
-                        depots.zone(),
-                        new TreeMap<>())
-                .stream()
+        StagePlan plan = Planner.plan(hinted, Statistics.NONE, OPTIONS.withRowsPerTask(way.rowsPerTask()))
+                .plan();
+        LocalExecution.Shortcut shortcut = way.checkpoints()
+                ? new Checkpoints(shelf, plan, root, scratch, restored)
+                : LocalExecution.Shortcut.NONE;
+        return execution.run(plan, root, out, depots.zone(), new TreeMap<>(), shortcut).stream()
                 .flatMap(task -> task.report().scans().stream())
                 .toList();
     }
 
-    /** The files that the last admission has surveyed. */
+    /** The files that the last admission has surveyed, or read for a checksum alone. */
     int opened() {
         return opened.get();
     }
 
-    private Pipeline admit(Depots depots, Shelf shelf) {
-        opened.set(0);
-        String root = depots.root().toString();
-        InputSite spread = new SpreadSite(site, new TreeMap<>(Map.of("worker", this))).remembering(shelf);
-        try (Catalog catalog =
-                Catalog.shared(spread, root, scratch.resolve("warehouse").toString())) {
-            Pipeline pipeline = Binder.bind(
-                    FILE,
-                    depots.sql(),
-                    new BindSettings(depots.variables(), Instant.EPOCH, depots.zone()),
-                    catalog::pin);
-            new Delivery(new InputFiles(root, spread, new TreeMap<>()), depots.list())
-                    .requireAsListed(pipeline.sources(), Map.of());
-            return Rewriter.withStableScans(pipeline);
-        }
+    /** The tasks of all runs so far. */
+    int restored() {
+        return restored.get();
     }
 
     @Override

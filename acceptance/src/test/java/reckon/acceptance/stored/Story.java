@@ -10,107 +10,180 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import reckon.acceptance.stored.Depots.Change;
+import reckon.acceptance.stored.Runner.Way;
 import reckon.plan.FileRead;
+import reckon.plan.Lists;
 import reckon.plan.Scanned;
 import reckon.sql.database.Databases;
 import reckon.sql.reference.OutputComparison;
 import reckon.sql.reference.ReferenceRun;
 import reckon.work.MemoryShelves;
-import reckon.work.Scope;
 import reckon.work.Shelf;
 
-/**
- * Makes every kind of change once, in a seed's order. After each it may damage the shelf, prepare or lose a node that prepares, and
- * then it runs. Several shelves live through the same story, each with names that lack another part.
- */
+/** Changes an input and its pipeline, and compares runs that have a shelf with the reference and with a run that has none. */
 final class Story implements AutoCloseable {
-    /** Stands for names that lack nothing. */
-    static final String WHOLE = "";
+    private static final int ALL = Integer.MAX_VALUE;
+
+    /**
+     * A part of a name without which a run goes wrong after the change.
+     *
+     * @param backing other parts that would stand in for it. Without only those, the run must still go right.
+     */
+    record Omission(String part, Change change, Set<String> backing, boolean checkpoints) {
+        Set<String> lacking() {
+            return Stream.concat(Stream.of(part), backing.stream()).collect(Collectors.toSet());
+        }
+    }
 
     /** @param reads each file's path and stamp, as the run's record would have them */
     private record Outcome(String error, List<String> reads, int reusedFiles) {}
 
-    /** By the part that its names lack, how a shelf has first changed a run. */
-    final SortedMap<String, String> faults = new TreeMap<>();
-
     final Set<Class<?>> named = ConcurrentHashMap.newKeySet();
-    int reusedFiles;
 
-    private final Path folder;
+    private final Path outputs;
     private final Random random;
     private final Depots depots;
     private final Runner runner;
     private final Connection comparer;
-    private final SortedMap<String, MemoryShelves> stores = new TreeMap<>();
+    private final Map<Set<String>, MemoryShelves> stores = new HashMap<>();
+    private Outcome expected = new Outcome("", List.of(), 0);
+    private int runs;
+    private int reusedFiles;
 
-    Story(long seed, Path folder, List<String> lacking) throws IOException, SQLException {
-        this.folder = Files.createDirectories(folder);
+    Story(long seed, Path folder) throws IOException, SQLException {
+        outputs = Files.createDirectories(folder).resolve("outputs");
         random = new Random(seed);
         depots = new Depots(folder.resolve("input"), random);
         runner = new Runner(Files.createDirectories(folder.resolve("scratch")));
         comparer = Databases.open(Databases.Settings.reading(List.of(folder)));
-        lacking.forEach(part -> stores.put(part, new MemoryShelves()));
     }
 
-    void tell() throws IOException, SQLException {
-        List<Depots.Change> changes = new ArrayList<>(List.of(Depots.Change.values()));
+    /**
+     * Makes every kind of change once, in the seed's order. After each it may damage the shelves, prepare or lose a node that
+     * prepares, and then it runs, perhaps with checkpoints.
+     *
+     * @param shelves what the names of each lack
+     * @return what went wrong
+     */
+    List<String> tell(List<Set<String>> shelves) throws IOException, SQLException {
+        List<Change> changes = new ArrayList<>(List.of(Change.values()));
         Collections.shuffle(changes, random);
-        step(Depots.Change.NOTHING);
-        for (Depots.Change change : changes) {
-            step(change);
-        }
-        step(Depots.Change.NOTHING);
-    }
-
-    private void step(Depots.Change change) throws IOException, SQLException {
-        depots.apply(change);
-        Path outputs = folder.resolve("outputs");
-        FileUtils.deleteDirectory(outputs.toFile());
-        long rowsPerTask = List.of(3000, 7000, 100_000).get(random.nextInt(3));
-        Outcome expected = run(Shelf.none(), 0, rowsPerTask, outputs.resolve("plain"));
-        Path reference = outputs.resolve("reference");
-        if (expected.error().isEmpty()) {
-            new ReferenceRun(depots.root(), null, depots.variables(), Map.of(), depots.zone(), 1, true)
-                    .run(Runner.FILE, depots.sql(), reference);
-        }
-        long harm = random.nextLong();
-        int batches = List.of(0, 0, 0, 20, Integer.MAX_VALUE).get(random.nextInt(5));
-        stores.keySet().removeAll(faults.keySet());
-        stores.forEach((lacking, store) -> {
-            Shelf shelf = shelfOf(lacking);
-            damage(store, new Random(harm));
-            Path out = outputs.resolve("with-" + lacking);
-            Outcome actual = run(shelf, batches, rowsPerTask, out);
-            reusedFiles += lacking.equals(WHOLE) ? actual.reusedFiles() : 0;
-            differenceOf(expected, actual, reference, out)
-                    .ifPresent(fault -> faults.put(lacking, change + ": " + fault));
-        });
-        if (!expected.error().isEmpty()) {
+        List<String> faults = new ArrayList<>();
+        for (Change change : Lists.join(List.of(Change.NOTHING), changes)) {
+            make(change, true);
+            long harm = random.nextLong();
+            Way way = new Way(
+                    List.of(0, 0, 0, 20, ALL).get(random.nextInt(5)),
+                    List.of(3000, 7000, 100_000).get(random.nextInt(3)),
+                    random.nextBoolean());
+            for (Set<String> lacking : shelves) {
+                damage(storeOf(lacking), new Random(harm));
+                faultOf(lacking, way, false).ifPresent(fault -> faults.add(change + " " + lacking + ": " + fault));
+            }
             depots.mend();
         }
+        assertThat(reusedFiles).isPositive();
+        assertThat(runner.restored()).isPositive();
+        return faults;
     }
 
-    /** After a preparation, a run opens no Parquet file but to read its rows, and reads none of those. */
+    /** Makes each change between a preparation and a run, on new shelves. Returns the omissions that were not shown, and why. */
+    List<String> unshown(List<Omission> omissions) throws IOException, SQLException {
+        List<String> unshown = new ArrayList<>();
+        for (List<Omission> alike : Lists.grouped(omissions, each -> List.of(each.change, each.checkpoints))) {
+            Change change = alike.getFirst().change;
+            boolean checkpoints = alike.getFirst().checkpoints;
+            Way way = new Way(0, checkpoints ? 3000 : 100_000, checkpoints);
+            // The stories show that whole names go right.
+            Set<Set<String>> backed = alike.stream()
+                    .map(Omission::backing)
+                    .filter(parts -> !parts.isEmpty())
+                    .collect(Collectors.toSet());
+            stores.clear();
+            for (Set<String> lacking : Lists.join(List.copyOf(backed), Lists.map(alike, Omission::lacking))) {
+                if (!stores.containsKey(lacking)) {
+                    fill(shelfOf(lacking), change, way);
+                }
+            }
+            make(change, change.mayFail());
+            boolean mustMiss = change == Change.PROJECT || change == Change.BUILD;
+            backed.forEach(lacking -> faultOf(lacking, way, mustMiss)
+                    .ifPresent(fault -> unshown.add(lacking + " is not backed: " + fault)));
+            alike.stream()
+                    .filter(each -> faultOf(each.lacking(), way, mustMiss).isEmpty())
+                    .forEach(each -> unshown.add(each + " goes right"));
+            depots.mend();
+        }
+        return unshown;
+    }
+
+    /** Only a run stores checkpoints, and the parts of a file. */
+    private void fill(Shelf shelf, Change change, Way way) {
+        if (way.checkpoints() || change == Change.NOTHING) {
+            var _ = run(shelf, way.checkpoints() ? way : new Way(0, 500, false), nextOutput());
+        } else {
+            var _ = runner.admit(depots, shelf, ALL);
+        }
+    }
+
+    /** @param runsPlain whether a run without a shelf is to say which error and record are right */
+    private void make(Change change, boolean runsPlain) throws IOException, SQLException {
+        depots.apply(change);
+        FileUtils.deleteDirectory(outputs.toFile());
+        expected = runsPlain ? run(Shelf.none(), new Way(0, 7000, false), nextOutput()) : new Outcome("", List.of(), 0);
+        if (expected.error().isEmpty()) {
+            new ReferenceRun(depots.root(), null, depots.variables(), Map.of(), depots.zone(), 1, true)
+                    .run(Runner.FILE, depots.referenceSql(), outputs.resolve("reference"));
+        }
+        assertThat(expected.error().isEmpty() || change.mayFail())
+                .as(change + ": " + expected.error())
+                .isTrue();
+    }
+
+    /** @param mustMiss whether the same rows would be wrong too, as those of another project are */
+    private Optional<String> faultOf(Set<String> lacking, Way way, boolean mustMiss) {
+        Path out = nextOutput();
+        Outcome actual = run(shelfOf(lacking), way, out);
+        reusedFiles += actual.reusedFiles();
+        return mustMiss && actual.reusedFiles() > 0
+                ? Optional.of("it has used the work of others")
+                : differenceOf(expected, actual, outputs.resolve("reference"), out);
+    }
+
+    private Path nextOutput() {
+        return outputs.resolve("run-" + runs++);
+    }
+
+    /** A preparation reads no file for its checksum alone. Then a run opens no Parquet file but to read its rows, and reads none of those. */
     void assertAllIsFound() {
-        Shelf shelf = shelfOf(WHOLE);
-        stores.get(WHOLE).objects().clear();
-        var _ = run(shelf, Integer.MAX_VALUE, 100_000, folder.resolve("prepared"));
-        assertThat(run(shelf, 0, 100_000, folder.resolve("last")).reusedFiles())
-                .isEqualTo(depots.list().size() + 1);
-        assertThat(runner.opened()).as("the CSV file alone").isEqualTo(1);
+        Shelf shelf = shelfOf(Set.of());
+        storeOf(Set.of()).objects().clear();
+        int files = runner.admit(depots, shelf, ALL).sources().stream()
+                .mapToInt(source -> source.files().size())
+                .sum();
+        assertThat(runner.opened()).isEqualTo(files);
+        assertThat(run(shelf, new Way(0, 100_000, false), nextOutput()).reusedFiles())
+                .isEqualTo(files);
+        assertThat(runner.opened()).isEqualTo(Depots.OTHER_FILES);
     }
 
-    private Shelf shelfOf(String lacking) {
-        return new Forgetful(stores.get(lacking).shelf(Scope.of("", depots.zone())), lacking, named);
+    private MemoryShelves storeOf(Set<String> lacking) {
+        return stores.computeIfAbsent(lacking, _ -> new MemoryShelves());
+    }
+
+    private Shelf shelfOf(Set<String> lacking) {
+        return new Forgetful(storeOf(lacking).shelf(depots.scope()), lacking, named);
     }
 
     private static void damage(MemoryShelves store, Random harm) {
@@ -129,9 +202,9 @@ final class Story implements AutoCloseable {
         }
     }
 
-    private Outcome run(Shelf shelf, int batches, long rowsPerTask, Path out) {
+    private Outcome run(Shelf shelf, Way way, Path out) {
         try {
-            List<Scanned> scans = runner.run(depots, shelf, batches, rowsPerTask, out);
+            List<Scanned> scans = runner.run(depots, shelf, way, out);
             return new Outcome(
                     "",
                     scans.stream()
@@ -159,7 +232,8 @@ final class Story implements AutoCloseable {
         return OutputComparison.of(comparer, reference, out).differences().stream()
                 .findFirst()
                 .or(() -> Optional.of("its record has other versions")
-                        .filter(_ -> !expected.reads().equals(actual.reads())));
+                        .filter(_ ->
+                                !expected.reads().isEmpty() && !expected.reads().equals(actual.reads())));
     }
 
     @Override

@@ -172,7 +172,8 @@ class WhatIsStoredTest {
                 engine.bound(sql, (bound, _) -> Rewriter.withStableScans(bound).sources())) {
             List<Integer> files =
                     IntStream.range(0, source.files().size()).boxed().toList();
-            var _ = Preparation.store(shelf, engine.input().toString(), source, files, Map.of(), folder, 1 << 28, () -> false);
+            var _ = Preparation.store(
+                    shelf, engine.input().toString(), source, files, Map.of(), folder, 1 << 28, () -> false);
         }
     }
 

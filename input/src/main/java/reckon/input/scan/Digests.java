@@ -13,8 +13,9 @@ import reckon.plan.Source.PinnedFile;
 /** Takes the checksums of files as a scan opens them, from the same bytes. Safe for any thread. */
 public final class Digests {
     /** A scan has at least two files open. A larger one gets no checksum here. */
-    private static final long MOST_BYTES =
-            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors());
+    private static final long MOST_BYTES = Math.min(
+            128 << 20,
+            Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors());
 
     /** @param version the ETag of what was read, or empty in a folder */
     public record Digest(String checksum, String version) {}
@@ -49,7 +50,8 @@ public final class Digests {
         }
         WholeFile file = new WholeFile(store.open(entry));
         byte[] digest = file.digest(Objects.requireNonNull(algorithms.get(entry.path())), 0, file.size());
-        found.put(entry.path(), new Digest(HexFormat.of().formatHex(digest), file.isVersioned() ? entry.version() : ""));
+        found.put(
+                entry.path(), new Digest(HexFormat.of().formatHex(digest), file.isVersioned() ? entry.version() : ""));
         return file;
     }
 }

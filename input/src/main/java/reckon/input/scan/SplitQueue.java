@@ -123,7 +123,8 @@ final class SplitQueue implements AutoCloseable {
 
     private Opened open(int index) {
         Pin pin = pins.get(splits.get(index).file());
-        HashedFile file = new HashedFile(store, pin.entryIn(store), entry -> digests == null ? store.open(entry) : digests.open(store, entry));
+        HashedFile file = new HashedFile(
+                store, pin.entryIn(store), entry -> digests == null ? store.open(entry) : digests.open(store, entry));
         try {
             if (!cached) {
                 file.bypassCache();

@@ -9,8 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import reckon.task.Preparation;
-import reckon.input.delivery.ScannedChecksums;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,6 +25,7 @@ import reckon.coordinator.planning.Arrived;
 import reckon.coordinator.planning.RequestPlanner;
 import reckon.input.Parallel;
 import reckon.input.delivery.Delivery;
+import reckon.input.delivery.ScannedChecksums;
 import reckon.input.pin.Pins;
 import reckon.input.store.Unreadable;
 import reckon.input.stored.StoredFiles;
@@ -39,6 +38,7 @@ import reckon.planner.explain.PreparedLine;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
+import reckon.task.Preparation;
 import reckon.work.Scope;
 import reckon.work.Shelf;
 
@@ -165,7 +165,12 @@ public final class Preparations {
     private Optional<List<Preparation.Outcome>> prepare(
             WorkerInfo worker, PipelineRequest request, Source batch, ScannedChecksums checksums) {
         Optional<List<Preparation.Outcome>> outcomes = Parallel.await(sites.prepare(
-                worker.address(), request.root(), request.project(), request.timeZone(), batch, checksums.wantedOf(batch.files())));
+                worker.address(),
+                request.root(),
+                request.project(),
+                request.timeZone(),
+                batch,
+                checksums.wantedOf(batch.files())));
         for (Preparation.Outcome outcome : outcomes.orElse(List.of())) {
             checksums.note(batch.files().get(outcome.file()).path(), outcome.digest());
         }
