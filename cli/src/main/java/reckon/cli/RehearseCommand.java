@@ -50,8 +50,8 @@ final class RehearseCommand implements Callable<Integer> {
         try {
             Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
             // Every node's first act is a look at the warehouse.
-            StoreRehearsal.run(null);
-            StoreRehearsal.run(Https.of(credentials, Role.WORKER));
+            StoreRehearsal.run(null, () -> false);
+            StoreRehearsal.run(Https.of(credentials, Role.WORKER), () -> false);
             Address address = Address.parse(Layout.onFreePorts(Layout.Size.forThisMachine())
                     .coordinators()
                     .getFirst());

@@ -98,7 +98,8 @@ final class IdleWarmUp {
     /** @param traffic sends a round of messages, unless it is told that the warm-up has stopped
      * @param store rehearses requests to the store
      */
-    static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic, Runnable store) {
+    static IdleWarmUp start(
+            Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic, Consumer<BooleanSupplier> store) {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Step> steps = new ArrayList<>();
@@ -110,11 +111,11 @@ final class IdleWarmUp {
             Step first = warmUp.sideBySide(steps);
             steps.clear();
             steps.add(first);
-            var _ = thread(store);
+            var _ = thread(() -> store.accept(() -> warmUp.workBegun.get() != 0));
         }
         int atOnce = steps.size();
         if (!HAS_SPARE_CORES) {
-            steps.add(Step.round(_ -> store.run()));
+            steps.add(Step.round(store));
         }
         if (runs.fits()) {
             IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(Step.round(stop -> runs.play(round, stop))));
@@ -179,9 +180,9 @@ final class IdleWarmUp {
         return threads.getCurrentThreadCpuTime() - usedBefore > TRIAL.toNanos() / 2;
     }
 
-    static void warmStore(Credentials credentials) {
+    static void warmStore(Credentials credentials, BooleanSupplier stopped) {
         if (S3Settings.from(System.getenv()).namesStore()) {
-            S3Store.shared().warmUp(() -> Https.of(credentials, Role.WORKER));
+            S3Store.shared().warmUp(() -> Https.of(credentials, Role.WORKER), stopped);
         }
     }
 

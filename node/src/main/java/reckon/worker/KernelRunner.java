@@ -37,7 +37,7 @@ final class KernelRunner implements TaskRunner {
             Kernel kernel,
             PlayedRuns played,
             Consumer<BooleanSupplier> traffic,
-            Runnable store,
+            Consumer<BooleanSupplier> store,
             InputRoots roots,
             MemorySplit memory) {
         this.isLarge = memory.heapBytes() >= IdleWarmUp.LEAST_HEAP_FOR_TRIALS;

@@ -89,7 +89,7 @@ public final class WorkerNode implements AutoCloseable {
                         new Kernel(folder, settings.slots(), memoryOf(settings)),
                         new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
                         stopped -> TrafficWarmUp.round(credentials.identity(Role.WORKER), stopped),
-                        () -> IdleWarmUp.warmStore(credentials),
+                        stopped -> IdleWarmUp.warmStore(credentials, stopped),
                         settings.inputRoots(),
                         memoryOf(settings)));
     }

@@ -43,7 +43,7 @@ class KernelRunnerTest {
                     kernel,
                     new PlayedRuns(dir.resolve("played"), memory),
                     _ -> {},
-                    () -> {},
+                    _ -> {},
                     InputRoots.anywhere(),
                     memory)) {
                 assertThat(CompletableFuture.supplyAsync(
@@ -73,7 +73,7 @@ class KernelRunnerTest {
                 new Kernel(dir, 1, memory),
                 new PlayedRuns(dir.resolve("played"), memory),
                 _ -> {},
-                () -> {},
+                _ -> {},
                 roots,
                 memory)) {
             assertThatThrownBy(() -> runner.run(work, 0, 0, "a", new NoEdges()))

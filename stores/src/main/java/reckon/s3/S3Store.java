@@ -89,10 +89,10 @@ public final class S3Store {
      *
      * @param own has a certificate, and trusts that
      */
-    public void warmUp(Supplier<SSLContext> own) {
+    public void warmUp(Supplier<SSLContext> own, BooleanSupplier stopped) {
         try {
             gateways.prepare();
-            StoreRehearsal.run(gateways.speakTls() ? own.get() : null);
+            StoreRehearsal.run(gateways.speakTls() ? own.get() : null, stopped);
         } catch (IOException e) {
             throw ReckonException.of("rehearse requests to the store", e);
         }

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,11 @@ public final class StoreRehearsal {
 
     private StoreRehearsal() {}
 
-    /** @param tls has a certificate, and trusts that under any name. Null for plain HTTP. */
-    public static void run(@Nullable SSLContext tls) throws IOException {
+    /**
+     * @param tls has a certificate, and trusts that under any name. Null for plain HTTP.
+     * @param stopped whether real work has come
+     */
+    public static void run(@Nullable SSLContext tls, BooleanSupplier stopped) throws IOException {
         // Else each answer's body waits for the acknowledgement of its head.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         HttpServer server = tls == null ? HttpServer.create() : secureServer(tls);
@@ -51,7 +55,8 @@ public final class StoreRehearsal {
             use(
                     URI.create((tls == null ? "http://" : "https://") + HOST + ":"
                             + server.getAddress().getPort()),
-                    http);
+                    http,
+                    stopped);
         } finally {
             server.stop(0);
         }
@@ -63,7 +68,7 @@ public final class StoreRehearsal {
         return server;
     }
 
-    private static void use(URI server, Connections http) {
+    private static void use(URI server, Connections http, BooleanSupplier stopped) {
         Gateways gateways = new Gateways(
                 new S3Settings(
                         List.of(server, server, server),
@@ -78,15 +83,15 @@ public final class StoreRehearsal {
         S3Store store = new S3Store(gateways, S3Settings.DEFAULT_TIMEOUT);
         // In the order in which a run needs them.
         store.forEach(object.bucket(), "table/", _ -> {});
-        for (int i = 0; i < READS; i++) {
+        for (int i = 0; i < READS && !stopped.getAsBoolean(); i++) {
             store.read(object, "version", 0, READ_BYTES).close();
         }
-        for (int i = 0; i < HEADS; i++) {
+        for (int i = 0; i < HEADS && !stopped.getAsBoolean(); i++) {
             var _ = store.bytesOfPart(object, "version", 1);
         }
         Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
         byte[] body = new byte[BYTES];
-        for (int i = 0; i < UPLOADS; i++) {
+        for (int i = 0; i < UPLOADS && !stopped.getAsBoolean(); i++) {
             var _ = uploads.putAnew(() -> new ByteArrayInputStream(body), BYTES, () -> object, i, () -> false);
         }
     }

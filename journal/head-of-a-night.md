@@ -1,0 +1,78 @@
+# The head of a night
+
+## The problem
+
+[At full size](where-the-time-goes.md), 17 of a close's 82 s passed before its first task. The workers took 9 s to start, and only then did the leader begin its 8 s of admission.
+An unprepared night spent 24 to 37 s on footers, with the store 42% busy. And a new worker spent three times a later run's processor time on its requests over TLS.
+
+## How it was measured
+
+All figures are from `bench/store`, with TLS and no total cap. The store, three coordinators and one worker shared eight virtual cores with other work, on a machine whose load was 80 to 165.
+So a wall time here is two to four times that of a quiet machine, and only pairs say anything. The coordinators of a local cluster have only the quick compiler. No figure here is from real machines.
+
+## Admitting while the workers start
+
+86,278 prepared files (10 million events, seed 9152) were submitted as a new worker was launched. Two runs of each build, in milliseconds, with a profiler in the leader:
+
+| | Before | After |
+|---|---|---|
+| Waiting for the worker, then listing, binding and stored facts | 18,448, 16,986 | 7,733, 7,459 |
+| Pinning | 2,657, 2,946 | 1,038, 1,027 |
+| Samples and the shelf | 2,788, 3,110 | 2,129, 1,802 |
+| Planning | 1,781, 1,025 | 1,162, 525 |
+| Encoding and the ledger | 1,465, 1,524 | 1,356, 1,326 |
+| **Admission** | **27,568, 26,066** | **13,841, 12,563** |
+
+The load was 134 before and 100 after, which flatters the change. The rows say roughly what each part gains:
+
+- **The leader waits for no worker until a file has to be opened** (`LiveWorkers`). The listing's 3 s and the stored facts' 2 s now pass while the worker's JVM starts. The facts' index is fetched during the listing.
+- **An admission counts as a waiting run.** A large worker skipped its warm-up only for a run that had begun, and a run that needs a worker to be admitted has not. That was 4.5 s of the first row.
+- **Pinning** sorted every file into a tree and tested it against the earlier sources, in case two sources overlap. It now does so only if their prefixes do.
+- **The planner** added up the rows of all files for each estimate, which had 476 of the planning threads' 2,957 samples. A source now keeps that sum.
+- The shelf is asked beside the samples. Later, and not timed apart, the list of files came to be hashed in stretches side by side, since the first task waits for the stages' names.
+
+Admission can now end before the last worker has joined. So if any has joined during the request, planning waits until none has for 750 ms, and for 3 s at most. The price of planning for too few was 5 s at full size.
+The 750 ms are a guess from that night's joins, which were 3 to 6 s after the launch for 15 of 16.
+
+| Not built | Why |
+|---|---|
+| The leader opens the late files while no worker is there | [It opens none](many-files.md), so that no file can end it. On real machines the first worker joins about when the listing ends. |
+| Samples as stored work | Their places are spread by rows, so one late file moves all eight. They take no longer than the shelf, beside which they now run. |
+
+## Dealing footers
+
+Each worker got one equal share of the footers, so a machine that was four times slower set the time. And only the workers that were there at the listing's end got any, which would now often be one.
+
+A share now has 512 files. A worker has two at a time at first, and one more with each answer, up to two for each slot and 16 in all. So a slow worker holds few, connections are opened only as they pay, and a worker that joins takes part within 100 ms.
+**What that gains on unequal machines is not measured.** One machine cannot show it.
+
+200,000 files (seed 9151) were admitted in 76 s, and in 15 s once prepared, at a load of 105 to 165 and with profilers on. The worker took about 0.35 ms a footer and the store 0.25 ms, so the cores set that time.
+Eight free cores would need about 15 s for both (arithmetic). The worker's profile is flat: signing has 15%, the footer 13%, and no other part more. Keeping the time's text, the last Arrow schema and a copy of each request
+out of it should save about a tenth, by the samples, and was not timed.
+
+| Not built | Why |
+|---|---|
+| Surveying while listing | It saves at most the listing's 3 s, and nothing when the workers are still starting. No file may be opened before the whole listing has been checked against the roots and for tables' logs. |
+| Keeping footers and small files on the worker that surveyed them | The scan is on that worker one time in 16 at full size, so it would mostly serve a benchmark of one worker. It needs placement by survey first. A small file still costs two requests, or none once prepared. |
+
+## A new worker
+
+A worker with four cores and a heap above 4 GB now takes its first steps side by side: two trials of vector code, the kernel's first round and the store's rehearsal. It joins a waiting run without waiting for them.
+Before, the store's rehearsal came only after five idle seconds, so a worker that was started for one night never had it. It also spoke plain HTTP.
+
+In a first run of 40 million events, the threads of requests took 13.8 processor seconds, against 4.6 in the second. Handshakes had a fifth of their samples, and the cipher before its compilation about as many.
+The rehearsal now speaks TLS with the node's own certificate, and has handshakes, a listing and the requests for parts. The start-up cache is recorded on it too.
+
+| One pair, from the worker's launch | Plain rehearsal | Over TLS |
+|---|---|---|
+| Processor seconds of requests, with the rehearsal's | 25.6 | 17.7 |
+| Those of the whole worker | 70.0 | 70.3 |
+| Admission, s | 14.0 | 12.0 |
+| To publication, s | 40.8 | 39.4 |
+
+The load was about 130, so **this shows no gain in all**, only that work has moved out of the requests.
+
+## A comparison that never ended
+
+With 3,600 files in groups of equal ones, a run was never refused. A worker sent signs of progress while it read footers, but not while it compared files, so it seemed silent after 20 s and the run was tried again for ever.
+It sends them for both now, and all groups are compared at once. Such a call may rightly take long, so a share is also dealt again as soon as its worker sends no heartbeats.
