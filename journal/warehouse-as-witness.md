@@ -112,7 +112,8 @@ Mutants were made by hand, one line each, and run on up to 10,000 seeds of the f
 | A commit is entered before it is safe | The logbook has a commit that the ledger has lost |
 | Executions keep their numbers; or only take their next turn | Wrong rows; an execution with two plans |
 | An empty disk is an heir | Not caught. It is then the one bad disk that the promise allows, so the watermark suffices. `RescueDoubtsTest` pins the refusal. |
-| A failure is recorded, or files are deleted, before that is safe | Not caught, since those nights seldom had a failure. Each night now fails a run, and these two have not been tried since. |
+| A failure is recorded before it is safe | A failure that was recorded is lost (seed 41, since each night fails a run) |
+| Files are deleted before the failure is safe | `CustodyTest`, on the real `Housekeeping`. The simulator has a model of that class, in which the mutant survives 150 seeds. A run there that misses its files starts again. |
 
 Neither simulator has a replacement of members, a second ledger or the forced recovery. `RescueDoubtsTest` has their doubts, and `RescueTest` runs four cases on Ratis.
 
