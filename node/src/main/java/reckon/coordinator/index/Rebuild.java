@@ -1,5 +1,6 @@
 package reckon.coordinator.index;
 
+import reckon.plan.Mounts;
 import static reckon.coordinator.index.AdoptionRequest.mistake;
 import static reckon.coordinator.index.AdoptionRequest.require;
 
@@ -59,6 +60,26 @@ import reckon.sql.text.Fragment;
  */
 record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified, Collection<String> warnings) {
     void adopt(Run run, List<String> names) {
+        List<String> more = Lists.filter(excludedBy(run), glob -> !request.exclude().contains(glob));
+        new Rebuild(builder, more.isEmpty() ? request : request.excluding(more), unverified, warnings)
+                .adoptFromItsFiles(run, names);
+    }
+
+    /** A damaged record is reported when the input is checked against it. */
+    private List<String> excludedBy(Run run) {
+        try {
+            return EarlierInput.ifKept(builder.warehouse().records(), run)
+                    .map(record -> Mounts.of(record.root()).excluded())
+                    .orElse(List.of());
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
+
+    private void adoptFromItsFiles(Run run, List<String> names) {
         Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         requireItsVariables(run);
         PastView past = PastView.of(run, builder);

@@ -1,5 +1,6 @@
 package reckon.input.store;
 
+import java.util.regex.Matcher;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ public final class Glob {
 
     private final Predicate<String> excluded;
 
-    /** Whether a run leaves out the file at a path. */
+    /** Whether a run leaves out the file at a path, or a folder above it. */
     public static Predicate<String> excludedBy(Mounts mounts) {
         if (mounts.excluded().isEmpty()) {
             return _ -> false;
@@ -67,8 +68,17 @@ public final class Glob {
         // Most name one file, and there may be a thousand.
         List<Glob> globs = allOf(new SourceSpec.Files(Format.PARQUET, mounts.excluded(), new TreeMap<>()));
         return path -> globs.stream()
-                .anyMatch(glob ->
-                        path.startsWith(glob.prefix) && glob.files.matcher(path).matches());
+                .anyMatch(glob -> path.startsWith(glob.prefix) && glob.matchesOrHolds(path));
+    }
+
+    private boolean matchesOrHolds(String path) {
+        Matcher matcher = files.matcher(path);
+        for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+            if (matcher.region(0, end).matches()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static List<Glob> allOf(SourceSpec spec, NavigableSet<String> only) {
