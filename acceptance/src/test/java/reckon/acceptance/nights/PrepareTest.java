@@ -86,7 +86,9 @@ class PrepareTest {
         office.write("lines/b.json.gz", events.formatted(5000, 10_000));
         Files.writeString(office.input.resolve("lines/c.json"), "<html>503</html>");
         byte[] whole = Files.readAllBytes(writeAvro(office.input.resolve("topic/a.avro"), 10_000, 15_000));
-        Files.write(Files.createDirectory(office.input.resolve("topic/depot=7")).resolve("b.avro"), Arrays.copyOf(whole, whole.length / 2));
+        Files.write(
+                Files.createDirectory(office.input.resolve("topic/depot=7")).resolve("b.avro"),
+                Arrays.copyOf(whole, whole.length / 2));
         String bucket = office.copyToS3();
         String sql = """
                 CREATE TABLE total AS SELECT count(*), sum(id) FROM (
@@ -104,13 +106,13 @@ class PrepareTest {
         assertThat(counts(prepared, "files", "prepared_files")).containsExactly(3, 3);
         Path late = writeAvro(office.input.resolve("topic/c.avro"), 15_000, 20_000);
         LocalS3.shared().store().upload(late, S3Address.parse(bucket).resolve("topic/c.avro"));
-        JsonNode night =
-                office.publish("night", sql, "input", bucket, "exclude", List.of("lines/c.json", "*/depot=?"));
+        JsonNode night = office.publish("night", sql, "input", bucket, "exclude", List.of("lines/c.json", "*/depot=?"));
         assertThat(night.path("reused_files").asInt()).isEqualTo(3);
         assertThat(table(night, "total"))
                 .isEqualTo(rows("SELECT count(*), sum(i) FROM range(20000) t(i) WHERE i % 50 = 7"));
 
-        String indexed = sql + "; CREATE TEMP TABLE keys AS SELECT 1 + #1 AS id FROM total; CREATE UNIQUE INDEX $own ON keys (id)";
+        String indexed = sql
+                + "; CREATE TEMP TABLE keys AS SELECT 1 + #1 AS id FROM total; CREATE UNIQUE INDEX $own ON keys (id)";
         office.call(List.of("index", "adopt", office.file(indexed), "--input", bucket, "--run", office.key("night")))
                 .expect(0);
     }

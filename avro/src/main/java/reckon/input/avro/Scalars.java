@@ -8,8 +8,10 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.avro.io.Decoder;
+import reckon.columns.Memory;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
@@ -18,19 +20,21 @@ import reckon.plan.Type.Kind;
 final class Scalars {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     private static final int THOUSAND = 1000;
+    private static final int MOST_DECIMAL_BYTES = 1 << 16;
 
     private final Schema schema;
     private final Type own;
     private final Values target;
     private final Kind wanted;
-    private ByteBuffer bytes;
+    private final int fixedBytes;
+    private final byte[] word = new byte[Long.BYTES];
 
     private Scalars(Schema schema, Values target) {
         this.schema = schema;
         this.target = target;
         own = AvroTypes.ofScalar(schema);
         wanted = target.type.kind();
-        bytes = ByteBuffer.allocate(schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : 0);
+        fixedBytes = schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : -1;
     }
 
     /** Empty if it has no way to the target's type. */
@@ -45,7 +49,7 @@ final class Scalars {
             case FLOAT -> when(target.type.isFloatingPoint(), in -> addDouble(in.readFloat()));
             case DOUBLE -> when(isSame, in -> addDouble(in.readDouble()));
             case VARCHAR, BLOB ->
-                when(isSame, schema.getType() == Schema.Type.ENUM ? symbols() : in -> target.add(bytes(in)));
+                when(isSame, schema.getType() == Schema.Type.ENUM ? symbols() : in -> target.add(in, length(in)));
             case INTEGER, BIGINT, DECIMAL -> number();
             case DATE ->
                 isSame
@@ -63,13 +67,8 @@ final class Scalars {
         target.add(Double.doubleToRawLongBits(value));
     }
 
-    private ByteBuffer bytes(Decoder in) throws IOException {
-        if (schema.getType() == Schema.Type.FIXED) {
-            in.readFixed(bytes.array());
-        } else {
-            bytes = in.readBytes(bytes);
-        }
-        return bytes;
+    private long length(Decoder in) throws IOException {
+        return fixedBytes >= 0 ? fixedBytes : in.readLong();
     }
 
     private ValueReader symbols() {
@@ -92,22 +91,45 @@ final class Scalars {
         }
         BigInteger factor = BigInteger.TEN.pow(Math.max(0, target.type.scale() - own.scale()));
         BigInteger limit = BigInteger.TEN.pow(target.type.width());
-        return when(own.scale() <= target.type.scale(), in -> {
-            BigInteger value = unscaled(in).multiply(factor);
+        Consumer<BigInteger> add = digits -> {
+            BigInteger value = digits.multiply(factor);
             if (value.abs().compareTo(limit) >= 0) {
                 throw target.refusal("has the value " + new BigDecimal(value, target.type.scale()).toPlainString()
                         + ", which does not fit " + target.type);
             }
             target.add(value);
+        };
+        if (!isDecimal || own.scale() != target.type.scale()) {
+            return when(own.scale() <= target.type.scale(), in -> add.accept(unscaled(in)));
+        }
+        long usualLimit = limit.min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+        return Optional.of(in -> {
+            long length = length(in);
+            if (length < 1 || length > Long.BYTES) {
+                add.accept(digits(in, length));
+                return;
+            }
+            in.readFixed(word, 0, (int) length);
+            long value = Long.reverseBytes(Memory.getLong(word, 0)) >> (Byte.SIZE * (Long.BYTES - length));
+            if (value < usualLimit && value > -usualLimit) {
+                target.add(value);
+            } else {
+                add.accept(BigInteger.valueOf(value));
+            }
         });
     }
 
     private BigInteger unscaled(Decoder in) throws IOException {
-        if (own.kind() != Kind.DECIMAL) {
-            return BigInteger.valueOf(in.readLong());
+        return own.kind() == Kind.DECIMAL ? digits(in, length(in)) : BigInteger.valueOf(in.readLong());
+    }
+
+    private static BigInteger digits(Decoder in, long length) throws IOException {
+        if (length < 1 || length > MOST_DECIMAL_BYTES) {
+            throw new IOException("a decimal has " + length + " bytes");
         }
-        ByteBuffer digits = bytes(in);
-        return new BigInteger(digits.array(), digits.arrayOffset(), digits.limit());
+        byte[] digits = new byte[(int) length];
+        in.readFixed(digits);
+        return new BigInteger(digits);
     }
 
     private ValueReader time() {

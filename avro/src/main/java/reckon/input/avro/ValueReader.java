@@ -22,6 +22,13 @@ interface ValueReader {
         return switch (schema.getType()) {
             case STRING, BYTES -> Decoder::skipBytes;
             case INT, LONG, ENUM -> Decoder::readLong;
+            case NULL -> _ -> {};
+            case DOUBLE -> Decoder::readDouble;
+            case UNION -> {
+                ValueReader[] branches =
+                        schema.getTypes().stream().map(ValueReader::skipping).toArray(ValueReader[]::new);
+                yield in -> branches[in.readIndex()].read(in);
+            }
             default -> in -> GenericDatumReader.skip(schema, in);
         };
     }

@@ -2,10 +2,12 @@ package reckon.input.avro;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.avro.io.Decoder;
 import reckon.columns.Memory;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
@@ -18,6 +20,7 @@ import reckon.sql.Sql;
 /** Collects the values of one column, or of a part of it, for a vector. */
 final class Values {
     private static final int FIRST_ROWS = 256;
+    private static final int BYTES_A_STEP = 1 << 20;
 
     final Type type;
     final List<Values> children;
@@ -51,7 +54,7 @@ final class Values {
                 + children.stream().mapToLong(Values::bytes).sum();
     }
 
-    private void add(long lowBits, long highBits, int end, boolean isNull) {
+    private void makeRoom() {
         if (count == nulls.length) {
             int rows = Vectors.arrayLength(2L * count);
             nulls = Arrays.copyOf(nulls, rows);
@@ -59,28 +62,56 @@ final class Values {
             high = Arrays.copyOf(high, rows);
             offsets = Arrays.copyOf(offsets, rows + 1);
         }
-        nulls[count] = isNull;
-        low[count] = lowBits;
-        high[count] = highBits;
-        offsets[++count] = end;
+    }
+
+    private void add(long lowBits, long highBits) {
+        makeRoom();
+        if (isWide) {
+            high[count] = highBits;
+        }
+        low[count++] = lowBits;
+    }
+
+    private void endAt(int offset) {
+        makeRoom();
+        offsets[++count] = offset;
     }
 
     void add(long value) {
-        add(value, value >> (Long.SIZE - 1), 0, false);
+        add(value, value >> (Long.SIZE - 1));
     }
 
     void add(BigInteger value) {
-        add(value.longValue(), value.shiftRight(Long.SIZE).longValue(), 0, false);
+        add(value.longValue(), value.shiftRight(Long.SIZE).longValue());
     }
 
     void add(ByteBuffer value) {
         int start = offsets[count];
-        int end = Vectors.arrayLength((long) start + value.remaining());
+        int end = reserve(start, value.remaining());
+        value.get(value.position(), data, start, end - start);
+        endAt(end);
+    }
+
+    /** The next bytes. They come in steps, so that a damaged length meets the end of its block before it fills the heap. */
+    void add(Decoder in, long length) throws IOException {
+        if (length < 0) {
+            throw new IOException("a value has a negative length");
+        }
+        int end = offsets[count];
+        for (long left = length; left > 0; left -= BYTES_A_STEP) {
+            int start = end;
+            end = reserve(start, (int) Math.min(left, BYTES_A_STEP));
+            in.readFixed(data, start, end - start);
+        }
+        endAt(end);
+    }
+
+    private int reserve(int start, int length) {
+        int end = Vectors.arrayLength((long) start + length);
         if (end > data.length) {
             data = Arrays.copyOf(data, Math.max(end, 2 * data.length));
         }
-        value.get(value.position(), data, start, end - start);
-        add(0, 0, end, false);
+        return end;
     }
 
     void addNull() {
@@ -88,12 +119,16 @@ final class Values {
         if (type.kind() == Type.Kind.STRUCT) {
             children.forEach(Values::addNull);
         }
-        add(0, 0, offsets[count], true);
+        makeRoom();
+        nulls[count] = true;
+        low[count] = 0;
+        high[count] = 0;
+        endAt(offsets[count]);
     }
 
     /** A struct, list or map of what its children have been given since the last. */
     void addNested() {
-        add(0, 0, children.getFirst().count, false);
+        endAt(children.getFirst().count);
     }
 
     /** And starts anew. */
@@ -116,6 +151,7 @@ final class Values {
                         ? new Vector.Wides(Arrays.copyOf(low, count), Arrays.copyOf(high, count), mask)
                         : new Vector.Longs(Arrays.copyOf(low, count), mask);
         };
+        Arrays.fill(nulls, 0, hasNull ? count : 0, false);
         count = 0;
         hasNull = false;
         return vector;

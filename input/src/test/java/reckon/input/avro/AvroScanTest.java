@@ -144,6 +144,29 @@ class AvroScanTest extends InputFixture {
     }
 
     @Test
+    void aDecimalOfAnyLengthKeepsItsSignAndMustFitItsWidth() throws IOException {
+        List<BigInteger> values = IntStream.range(0, 4 * 120)
+                .mapToObj(
+                        i -> BigInteger.valueOf(i % 2 * 2 - 1).shiftLeft(i / 4).subtract(BigInteger.valueOf(i / 2 % 2)))
+                .toList();
+        write("a.avro", "null", decimal(38, 0), values.size(), i -> row(unscaled(values.get(i))));
+        Source source = input.pin("a.avro");
+        assertThat(input.scan(source)).isEqualTo(input.expected(source, "SELECT unnest(" + values + "::HUGEINT[])"));
+        write("b.avro", "null", decimal(3, 0), 2, i -> row(unscaled(-999 - i)));
+        assertFails(DATA, () -> input.scan(input.pin("b.avro")), "-1000, which does not fit DECIMAL(3,0)");
+    }
+
+    @Test
+    void aTextWhoseLengthIsDamagedIsRefused() throws IOException {
+        byte[] whole = write("a.avro", "null", "{'name':'note','type':'string'}", 1, _ -> row("12345"));
+        for (int lowest : List.of(0xfe, 0xff)) {
+            System.arraycopy(new byte[] {(byte) lowest, -1, -1, -1, 0x0e}, 0, whole, whole.length - 16 - 6, 5);
+            input.write("a.avro", whole);
+            assertFails(DATA, () -> input.scan(input.pin("a.avro")), "damaged or cut short");
+        }
+    }
+
+    @Test
     void anEmptyBlockDoesNotEndTheFile() throws IOException {
         byte[] whole = write("a.avro", "null", ID, 3, i -> row((long) i));
         int block = 2 + 3 + 16;

@@ -1,6 +1,5 @@
 package reckon.coordinator.index;
 
-import reckon.plan.Mounts;
 import static reckon.coordinator.index.AdoptionRequest.mistake;
 import static reckon.coordinator.index.AdoptionRequest.require;
 
@@ -31,6 +30,7 @@ import reckon.plan.Column;
 import reckon.plan.Json;
 import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
 import reckon.plan.Project;
 import reckon.plan.ReckonException;
@@ -60,7 +60,8 @@ import reckon.sql.text.Fragment;
  */
 record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified, Collection<String> warnings) {
     void adopt(Run run, List<String> names) {
-        List<String> more = Lists.filter(excludedBy(run), glob -> !request.exclude().contains(glob));
+        List<String> more =
+                Lists.filter(excludedBy(run), glob -> !request.exclude().contains(glob));
         new Rebuild(builder, more.isEmpty() ? request : request.excluding(more), unverified, warnings)
                 .adoptFromItsFiles(run, names);
     }

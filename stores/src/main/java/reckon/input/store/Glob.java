@@ -1,6 +1,5 @@
 package reckon.input.store;
 
-import java.util.regex.Matcher;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -67,8 +67,7 @@ public final class Glob {
         }
         // Most name one file, and there may be a thousand.
         List<Glob> globs = allOf(new SourceSpec.Files(Format.PARQUET, mounts.excluded(), new TreeMap<>()));
-        return path -> globs.stream()
-                .anyMatch(glob -> path.startsWith(glob.prefix) && glob.matchesOrHolds(path));
+        return path -> globs.stream().anyMatch(glob -> path.startsWith(glob.prefix) && glob.matchesOrHolds(path));
     }
 
     private boolean matchesOrHolds(String path) {
