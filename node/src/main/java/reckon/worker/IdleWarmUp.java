@@ -24,7 +24,6 @@ import reckon.input.csv.ByteMasks;
 import reckon.net.Credentials;
 import reckon.parquet.SnappyTrial;
 import reckon.peers.Role;
-import reckon.plan.Lists;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
 import reckon.task.Kernel;
@@ -50,7 +49,7 @@ final class IdleWarmUp {
     /** A smaller worker scans too little to repay them. */
     static final long LEAST_HEAP_FOR_TRIALS = 1L << 30;
 
-    /** Such a worker has cores to spare for its first steps, so it takes them side by side, and beside its first run. */
+    /** Such a worker has cores to spare for its first steps, so it takes them beside its first run. */
     private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4
             && Runtime.getRuntime().maxMemory() > 4L << 30;
 
@@ -95,7 +94,8 @@ final class IdleWarmUp {
         this.firstPause = firstPause;
     }
 
-    /** @param traffic sends a round of messages, unless it is told that the warm-up has stopped
+    /**
+     * @param traffic sends a round of messages, unless it is told that the warm-up has stopped
      * @param store rehearses requests to the store
      */
     static IdleWarmUp start(
@@ -103,15 +103,13 @@ final class IdleWarmUp {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Step> steps = new ArrayList<>();
-        if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_TRIALS) {
-            steps.addAll(TRIALS);
-        }
-        steps.add(Step.round(_ -> kernel.warmUp(0)));
         if (HAS_SPARE_CORES) {
-            Step first = warmUp.sideBySide(steps);
-            steps.clear();
-            steps.add(first);
-            var _ = thread(() -> store.accept(() -> warmUp.workBegun.get() != 0));
+            steps.add(Step.round(stopped -> warmUp.besideARun(kernel, () -> store.accept(stopped))));
+        } else {
+            if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_TRIALS) {
+                steps.addAll(TRIALS);
+            }
+            steps.add(Step.round(_ -> kernel.warmUp(0)));
         }
         int atOnce = steps.size();
         if (!HAS_SPARE_CORES) {
@@ -125,7 +123,7 @@ final class IdleWarmUp {
         }
         // Else the first run would stop to collect what the warm-up left.
         steps.add(Step.round(_ -> System.gc()));
-        var _ = thread(() -> {
+        thread(() -> {
             try (runs) {
                 warmUp.run(steps, atOnce);
             }
@@ -133,8 +131,8 @@ final class IdleWarmUp {
         return warmUp;
     }
 
-    private static Thread thread(Runnable work) {
-        return Thread.ofPlatform()
+    private static void thread(Runnable work) {
+        Thread.ofPlatform()
                 .name("warm-up")
                 .stackSize(Kernel.STACK_BYTES)
                 .daemon()
@@ -142,22 +140,24 @@ final class IdleWarmUp {
                 .start(work);
     }
 
-    /** One step of them all. Its trials give way to no run, and so no run waits for them. */
-    Step sideBySide(List<Step> steps) {
-        List<Thread> threads = Lists.map(
-                steps,
-                step -> thread(() -> {
-                    var _ = step.action().test(() -> closed);
-                }));
-        return Step.round(_ -> {
-            try {
-                for (Thread thread : threads) {
-                    thread.join();
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
+    /**
+     * The trials give way to no run, and so no run waits for them. They come first and alone, since vectors lose while their code
+     * waits behind other code for the compiler. One that has lost all the same gets a second try.
+     */
+    private void besideARun(Kernel kernel, Runnable store) {
+        runTrials();
+        thread(store);
+        kernel.warmUp(0);
+        thread(() -> {
+            LockSupport.parkNanos(firstPause.toNanos());
+            runTrials();
         });
+    }
+
+    private void runTrials() {
+        for (Step trial : TRIALS) {
+            var _ = trial.action().test(() -> closed);
+        }
     }
 
     private static boolean isQuiet() {
