@@ -26,7 +26,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
-from run import CORES, HOME, Case, Cluster, Timing, digest, on_duckdb, room, select, started
+from engines import CORES, HOME, Case, Cluster, Timing, digest, on_duckdb, room, select, started
 from usage import processes_naming
 
 PARTS = ["wide", "growth", "loss", "hard"]
