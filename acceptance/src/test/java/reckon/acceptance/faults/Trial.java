@@ -21,7 +21,8 @@ import reckon.task.Folders;
  * and so does everything else unless the check passes.
  */
 final class Trial implements AutoCloseable {
-    static final String MEMORY = "600m";
+    /** With 290m, the least that a worker accepts, blocks and sorts go to disk. */
+    static final String MEMORY = System.getProperty("faults.memory", "600m");
 
     final Path folder;
     final Path input;
