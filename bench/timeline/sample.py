@@ -17,7 +17,8 @@ from typing import TextIO
 PERIOD_SECONDS = 0.5
 PERIODS_TO_A_DUMP = 2
 SECTOR_BYTES = 512
-SLOT = re.compile(r'^"task-\d+".*\n\s+java\.lang\.Thread\.State: (\w+).*\n((?:\t.*\n)*)', re.M)
+SLOT = re.compile(r'^"task-(?:early-)?\d+".*\n\s+java\.lang\.Thread\.State: (\w+).*\n((?:\t.*\n)*)', re.M)
+SLOT_THREAD = re.compile(r'^"task-\d+"', re.M)
 OUR_CLASS = re.compile(r"\tat reckon\.(?:[a-z0-9]+\.)*([A-Z]\w*)")
 
 
@@ -51,9 +52,13 @@ def process_ticks(pid: int) -> int:
 def slots(log: TextIO) -> Counter[str]:
     """Counts the slots of the dump that was last asked for, by the class in which each waits."""
     found: Counter[str] = Counter()
-    for state, stack in SLOT.findall(log.read()):
+    dump = log.read()
+    for state, stack in SLOT.findall(dump):
         ours = OUR_CLASS.search(stack)
         found["free" if not ours else "running" if state == "RUNNABLE" else ours[1]] += 1
+    # A task that has begun early takes over the slot of a thread that then stands idle.
+    del found["Turn"]
+    found["free"] = max(0, len(SLOT_THREAD.findall(dump)) - (found.total() - found["free"]))
     return found
 
 

@@ -15,6 +15,7 @@ import reckon.net.Address;
 import reckon.plan.ReckonException;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
+import reckon.worker.HeapToucher;
 import reckon.worker.RestartNeededException;
 import reckon.worker.WorkerNode;
 
@@ -112,6 +113,7 @@ final class WorkerCommand implements Callable<Integer> {
                 scratchLimit == null ? Long.MAX_VALUE : Sizes.bytes(scratchLimit),
                 node.inputRoots(),
                 zone);
+        HeapToucher.start();
         try (WorkerNode worker = new WorkerNode(
                 settings,
                 node.credentials(),

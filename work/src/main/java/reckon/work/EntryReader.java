@@ -1,7 +1,6 @@
 package reckon.work;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
@@ -21,7 +20,7 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
 
     private static final int MOST_REQUESTS = 32;
 
-    private record Request(int bytes, Future<List<Optional<byte[]>>> entries) {}
+    private record Request(int bytes, List<Entry> range, Future<Optional<ShelfObjects.Held>> answer) {}
 
     private final ShelfObjects objects;
     private final Name group;
@@ -52,7 +51,7 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
             Request request = underWay.remove();
             bytesUnderWay -= request.bytes();
             requestAhead();
-            List<Optional<byte[]>> answer = Requests.await(request.entries());
+            List<Optional<byte[]>> answer = unpack(request.range(), Requests.await(request.answer()));
             if (answer.stream().anyMatch(Optional::isPresent)) {
                 fetched.accept(request.bytes());
             }
@@ -71,7 +70,7 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
             List<Entry> range = entries.subList(first, requested);
             int bytes = (int) (range.getLast().end() - range.getFirst().offset());
             bytesUnderWay += bytes;
-            underWay.add(new Request(bytes, Requests.start(() -> fetch(range, bytes))));
+            underWay.add(new Request(bytes, range, Requests.start(() -> fetch(range, bytes))));
         }
     }
 
@@ -82,16 +81,18 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
                 && next.end() - first.offset() <= RANGE_BYTES;
     }
 
-    private List<Optional<byte[]>> fetch(List<Entry> range, int length) {
+    private Optional<ShelfObjects.Held> fetch(List<Entry> range, int length) {
+        Entry first = range.getFirst();
+        return misses.attempt(() -> objects.hold(group + "/" + first.bundle(), first.offset(), length));
+    }
+
+    private static List<Optional<byte[]>> unpack(List<Entry> range, Optional<ShelfObjects.Held> all) {
         long start = range.getFirst().offset();
-        Optional<byte[]> all =
-                misses.attempt(() -> objects.read(group + "/" + range.getFirst().bundle(), start, length));
-        return range.stream()
-                .map(entry -> all.map(bytes -> range.size() == 1
-                                ? bytes
-                                : Arrays.copyOfRange(
-                                        bytes, (int) (entry.offset() - start), (int) (entry.end() - start)))
+        List<Optional<byte[]>> sound = range.stream()
+                .map(entry -> all.map(held -> held.copy((int) (entry.offset() - start), entry.bytes()))
                         .filter(bytes -> Entry.checksumOf(entry.name(), bytes) == entry.checksum()))
                 .toList();
+        all.ifPresent(ShelfObjects.Held::close);
+        return sound;
     }
 }

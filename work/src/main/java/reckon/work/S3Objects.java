@@ -10,6 +10,20 @@ import reckon.s3.S3Store;
 
 /** A shelf under a prefix of a bucket. */
 record S3Objects(S3Store store, S3Address root) implements ShelfObjects {
+    private record Downloaded(Download download) implements Held {
+        @Override
+        public byte[] copy(int offset, int length) {
+            byte[] bytes = new byte[length];
+            download.copy(offset, length, ByteBuffer.wrap(bytes));
+            return bytes;
+        }
+
+        @Override
+        public void close() {
+            download.close();
+        }
+    }
+
     @Override
     public boolean isFar() {
         return true;
@@ -25,13 +39,14 @@ record S3Objects(S3Store store, S3Address root) implements ShelfObjects {
 
     @Override
     public byte[] read(String path, long offset, int length) {
-        byte[] bytes = new byte[length];
-        if (length > 0) {
-            try (Download download = store.read(root.resolve(path), "", offset, length)) {
-                download.copy(0, length, ByteBuffer.wrap(bytes));
-            }
+        try (Held held = hold(path, offset, length)) {
+            return held.copy(0, length);
         }
-        return bytes;
+    }
+
+    @Override
+    public Held hold(String path, long offset, int length) {
+        return length == 0 ? (_, _) -> new byte[0] : new Downloaded(store.read(root.resolve(path), "", offset, length));
     }
 
     @Override

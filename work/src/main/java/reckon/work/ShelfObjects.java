@@ -2,6 +2,7 @@ package reckon.work;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
 /** The objects of a shelf, by paths of the form {@code group/bundle}. Calls may also fail by a {@link reckon.plan.ReckonException}. */
@@ -23,6 +24,20 @@ interface ShelfObjects {
 
     /** Fails unless the object has all of these bytes. */
     byte[] read(String path, long offset, int length) throws IOException;
+
+    /** Bytes that have arrived. Closing is optional, and lets their buffers be used again. */
+    interface Held extends AutoCloseable {
+        byte[] copy(int offset, int length);
+
+        @Override
+        default void close() {}
+    }
+
+    /** As {@link #read}, for bytes that may wait for seconds. New arrays would outlive the young generation. */
+    default Held hold(String path, long offset, int length) throws IOException {
+        byte[] all = read(path, offset, length);
+        return (from, count) -> count == all.length ? all : Arrays.copyOfRange(all, from, from + count);
+    }
 
     void write(String path, byte[] bytes) throws IOException;
 
