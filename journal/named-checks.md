@@ -22,7 +22,11 @@ The count of a warning's rows goes into the run's summary, which the ledger and 
 
 Only the last was built. The inquest already replans a failed run with its pinned input, and already outlasts a change of leader. If the last execution fails, the run ends with the checks' own report, as before.
 
-**The cost is that a failing run ends later,** by up to the time that its checks took. Stored rows and checkpoints shorten that. With four million rows that are numbered in the order of a hash, on MinIO and four busy cores, the checks failed after 11.4 s and the run ended after 17.4 s (one run). So `waiting_for` has the report meanwhile. A bare `SELECT` keeps no rows and fails at once, so that choice stays with the author.
+**The cost is that a failing run ends later,** by up to the time that its checks took. Stored rows and checkpoints shorten that. With four million rows that are numbered in the order of a hash, on MinIO and four busy cores, the checks failed after 11.4 s and the run ended after 17.4 s (one run). So `waiting_for` has the report meanwhile.
+
+A bare `SELECT` at first kept no rows. But that is how every existing pipeline writes its checks, the tester's too. To make it a temporary table like a named one would have changed
+the plans of all calm nights, and the rules for `error`. So `BareChecks` takes its rows from inside the bound report, where they are packed into a struct to be shown. A report that runs whole in DuckDB has no such place,
+and our first version then announced a trial without tables.
 
 The files then go to a trial of their own, by links or by the store's copy. That gave expiry, `output`, `show` and the label `trial_numbers_not_real` for nothing. Keeping the failed run's staging
 would have kept all its half-written invoices for a day, and `output KEY` must go on failing for a failed key. The ledger records the trial before the copy, or the collector could take the files.

@@ -54,4 +54,31 @@ request, mostly planning (about 11), the API (4), the warehouse (3), judging (2.
 So planning more runs at once gains nothing on few cores, and starts more binders that must each compile. The leader now plans one for each core, at least four, and at most one for each 512 MiB of its heap, which makes eight.
 That has not been timed on a larger machine.
 
-What is left to try is a binder that keeps the plan of a repeated text, one entry of the logbook for the numbers of many runs, and receipts that name only their own series. Today each holds those of all tenants outside projects.
+## A second look, with projects
+
+`bench/tenants` gives each tenant a project, a token and the same SQL. We sampled the processor time of the leader and a binder for 20 s. The profile was flat again, with these parts that did no useful work:
+
+| Cause | Now |
+|---|---|
+| Every command that found the leader free got a round, also the empty ones by which tokens are checked. | `Pacing` spaces rounds by 40 ms, but only while over 32 commands a second come and the last round was shared. |
+| A round copied the book twice, with its 2,048 tickets and all tokens, projects and series. | Those are shared persistent maps. |
+| Each receipt had all tenants' series, and each judgement merged all waiting receipts. | [Only its project's](limits-of-projects.md), and a judgement asks for one series. |
+| Each of 200 waiting submissions woke 20 times a second to see whether it was cancelled. | Less often the longer it waits, down to twice a second. |
+| Three threads of upkeep visited all projects at each change. | Ten times a second at most |
+| Each publication copied the ids of all runs of the term, twice. | Persistent maps. This came after the figures below. |
+
+Processor time of the leader's threads in 12 s of a burst, in which about 80 runs were published both times. The machine's load was 90 to 140, which makes every figure about twice that of a quiet one.
+Each is one run, the first on day 4 and the second on day 6, and the changes were not timed one by one.
+
+| Seconds | Before | After |
+|---|---|---|
+| The API's threads | 1.38 | 0.51 |
+| Judging | 0.76 | 0.50 |
+| The warehouse | 1.22 | 0.95 |
+| Compiling | 2.77 | 1.98 |
+| The leader in all | 15.3 | 11.6 |
+| Its binders | 5.4 | 4.7 |
+| Leader and binders for one run, on days 4, 5 and 6, in ms | 227, 239, 235; again 246, 201, 213 | 197, 205, 170 |
+
+A cache of bindings was weighed and not built. DuckDB folds a run's variables into its plan, and they differ each day, so it would hardly ever hit. Only syntax trees could be kept, which are a ninth of a binder's time.
+One entry of the logbook for the numbers of many runs would save about 3% by the profile. It would matter more on S3, where a publication is three requests in a row.

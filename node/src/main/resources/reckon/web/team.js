@@ -39,7 +39,7 @@ export function checks(run) {
       Rows: ({ rows }) => count(Number(rows)),
       "Such as": ({ examples }) => html("code", {}, examples),
     }),
-    run.findings ? html("p", {}, "The rows of the named ones are kept in ", runLink(run.findings)) : "",
+    run.findings ? html("p", {}, "Their rows are kept in ", runLink(run.findings)) : "",
   );
 }
 

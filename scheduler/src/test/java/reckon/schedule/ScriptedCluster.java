@@ -107,7 +107,11 @@ final class ScriptedCluster implements Effects {
     }
 
     void start(Given attempt) {
-        report(attempt.worker(), new Report.Started(request.name(), attempt.attempt(), 0, 0, 0, false));
+        start(attempt, false);
+    }
+
+    void start(Given attempt, boolean passes) {
+        report(attempt.worker(), new Report.Started(request.name(), attempt.attempt(), 0, 0, 0, passes));
     }
 
     void store(Given attempt) {
@@ -120,9 +124,13 @@ final class ScriptedCluster implements Effects {
     }
 
     void fail(Given attempt) {
+        fail(attempt, ReckonException.Kind.TRANSIENT);
+    }
+
+    void fail(Given attempt, ReckonException.Kind kind) {
         report(
                 attempt.worker(),
-                new Report.Failed(request.name(), attempt.attempt(), ReckonException.Kind.TRANSIENT, "no luck"));
+                new Report.Failed(request.name(), attempt.attempt(), kind, "no luck"));
     }
 
     private Report.Storing storingReport(Given attempt) {

@@ -219,6 +219,14 @@ class TrialsAndPrioritiesTest {
             }
             cluster.run("urgent", bills("urgent", 0, 2), "--priority", "high", "--deadline", "25s")
                     .expect(0);
+            // The lane has too little memory for this one, so it takes a slot.
+            String hungry = "CREATE TABLE hungry AS SELECT len(list_distinct(list(range % 7))) FROM range(2000000)";
+            submit(Map.of("key", "hungry", "sql", hungry, "priority", "high"));
+            assertThat(table(ended("hungry"), "hungry")).containsExactly("7");
+            assertThat(heavy).anyMatch(key -> client.get(Client.runPath(key) + "/detail")
+                    .orElseThrow()
+                    .toString()
+                    .contains("gave way"));
             assertThat(heavy)
                     .allMatch(key -> listed(key).path("state").asString().equals("running"));
         } finally {
