@@ -128,9 +128,7 @@ final class ScriptedCluster implements Effects {
     }
 
     void fail(Given attempt, ReckonException.Kind kind) {
-        report(
-                attempt.worker(),
-                new Report.Failed(request.name(), attempt.attempt(), kind, "no luck"));
+        report(attempt.worker(), new Report.Failed(request.name(), attempt.attempt(), kind, "no luck"));
     }
 
     private Report.Storing storingReport(Given attempt) {

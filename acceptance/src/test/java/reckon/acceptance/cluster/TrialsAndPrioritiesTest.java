@@ -223,10 +223,11 @@ class TrialsAndPrioritiesTest {
             String hungry = "CREATE TABLE hungry AS SELECT len(list_distinct(list(range % 7))) FROM range(2000000)";
             submit(Map.of("key", "hungry", "sql", hungry, "priority", "high"));
             assertThat(table(ended("hungry"), "hungry")).containsExactly("7");
-            assertThat(heavy).anyMatch(key -> client.get(Client.runPath(key) + "/detail")
-                    .orElseThrow()
-                    .toString()
-                    .contains("gave way"));
+            assertThat(heavy)
+                    .anyMatch(key -> client.get(Client.runPath(key) + "/detail")
+                            .orElseThrow()
+                            .toString()
+                            .contains("gave way"));
             assertThat(heavy)
                     .allMatch(key -> listed(key).path("state").asString().equals("running"));
         } finally {

@@ -83,13 +83,21 @@ final class Watchdog {
     }
 
     private synchronized void watch() {
+        long lookedNanos = 0;
         try {
             while (true) {
                 wait(allowance == null ? 0 : LOOK_MILLIS);
                 if (allowance == null) {
                     continue;
                 }
+                // Looks took a seventh of a busy binder's time, and a process that hardly gets the processor grows
+                // little.
+                long usedNanos = processorTime().toNanos() - lookedNanos;
+                if (usedNanos < TimeUnit.MILLISECONDS.toNanos(LOOK_MILLIS)) {
+                    continue;
+                }
                 Use now = use();
+                lookedNanos = now.processNanos();
                 if (now.bytes() - statement.bytes() > allowance.memoryBytes()
                         || now.bytes() - jobBytes > STATEMENTS_IN_MEMORY * allowance.memoryBytes()) {
                     exit(OUT_OF_MEMORY);

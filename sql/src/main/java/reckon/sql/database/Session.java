@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}. Used by one thread. */
 public final class Session implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
+    private static final ParsedTexts PARSED = new ParsedTexts();
     private static final IdleDatabases IDLE = new IdleDatabases();
     private static final IdleDatabases IDLE_STRICT = new IdleDatabases(StrictCasts::register);
 
@@ -152,7 +154,7 @@ public final class Session implements AutoCloseable {
 
     /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
     public JsonNode plan(String query, int line) {
-        JsonNode plan = serialized("json_serialize_plan($1::VARCHAR, optimize := false)", query, line)
+        JsonNode plan = treeOf(textOf("json_serialize_plan($1::VARCHAR, optimize := false)", query), query, line)
                 .at("/plans/0");
         if (InCopies.of(plan).copied() > Limits.COPIED_TERMS) {
             throw Limits.tooLarge(line);
@@ -163,7 +165,17 @@ public final class Session implements AutoCloseable {
     public JsonNode syntaxTree(String query, int line) {
         SideSessions.Question<JsonNode> asked = parsedAhead.remove(query);
         JsonNode early = asked == null ? null : asked.answer();
-        return early != null ? early : serialized("json_serialize_sql($1::VARCHAR)", query, line);
+        if (early != null) {
+            return early;
+        }
+        String text = PARSED.of(query);
+        if (text != null) {
+            return treeOf(text, query, line);
+        }
+        text = textOf("json_serialize_sql($1::VARCHAR)", query);
+        JsonNode tree = treeOf(text, query, line);
+        PARSED.keep(query, Objects.requireNonNull(text));
+        return tree;
     }
 
     /** A query for the expression by itself. */
@@ -177,11 +189,12 @@ public final class Session implements AutoCloseable {
 
     /** Begins what the next call of {@link #syntaxTree} for this text would do. A mistake is left for that call. */
     public void parseAhead(String query, SideSessions side) {
-        parsedAhead.computeIfAbsent(query, _ -> side.ask(other -> other.syntaxTree(query, 0)));
+        if (PARSED.of(query) == null) {
+            parsedAhead.computeIfAbsent(query, _ -> side.ask(other -> other.syntaxTree(query, 0)));
+        }
     }
 
-    private JsonNode serialized(String call, String query, int line) {
-        String text = textOf(call, query);
+    private static JsonNode treeOf(@Nullable String text, String query, int line) {
         if (text == null) {
             throw Limits.tooLarge(line);
         }
