@@ -8,7 +8,7 @@ An unprepared night spent 24 to 37 s on footers, with the store 42% busy. And a 
 ## How it was measured
 
 All figures are from `bench/store`, with TLS and no total cap. The store, three coordinators and one worker shared eight virtual cores with other work, on a machine whose load was 80 to 165.
-So a wall time here is two to four times that of a quiet machine, and only pairs say anything. The coordinators of a local cluster have only the quick compiler. No figure here is from real machines.
+So a wall time here is two to four times that of a quiet machine, and only pairs say anything. The coordinators of a local cluster have only the quick compiler. One close on real machines is [below](#on-real-machines).
 
 ## Admitting while the workers start
 
@@ -57,7 +57,7 @@ out of it should save about a tenth, by the samples, and was not timed.
 
 ## A new worker
 
-A worker with four cores and a heap above 4 GB now takes its first steps side by side: two trials of vector code, the kernel's first round and the store's rehearsal. It joins a waiting run without waiting for them.
+A worker with four cores and a heap above 4 GB now joins a waiting run at once, and warms up beside it: first two trials of vector code, then the kernel's first round and the store's rehearsal. Those two end at its first task.
 Before, the store's rehearsal came only after five idle seconds, so a worker that was started for one night never had it. It also spoke plain HTTP.
 
 In a first run of 40 million events, the threads of requests took 13.8 processor seconds, against 4.6 in the second. Handshakes had a fifth of their samples, and the cipher before its compilation about as many.
@@ -71,6 +71,31 @@ The rehearsal now speaks TLS with the node's own certificate, and has handshakes
 | To publication, s | 40.8 | 39.4 |
 
 The load was about 130, so **this shows no gain in all**, only that work has moved out of the requests.
+
+## On real machines
+
+Four workers of eight cores closed 21,600 prepared files on `d2ba4dec`, launched together with the client. The first joined 2.5 s after the submission and the last after 3.9 s. The first task began after 5.4 s, of which the last 1.4 s
+were the wait for more workers and planning. **The build before these changes took 5.3 s there, so that pair shows no gain.** Each ran once, and one worker's host took 37% of its time in the new build's run and 7% in the other.
+
+The workers' thread dumps showed **a mistake of ours.** That build took all first steps side by side, on the guess that a large worker has cores to spare. It has, but it had one thread of the quick compiler, which was 90% busy for 7 s.
+The trial's code waited behind the rest, and three workers of four decided against vectors for Snappy, which all four had chosen in the other run. On the slow machine the store's rehearsal also went on for 13 s of the run.
+
+So the trials now come first and alone, and one that loses is tried again after 5 s. Workers of 6 to 15 cores have three threads of the quick compiler. That follows from the dumps, and was not timed.
+
+## Rooflines and throttling
+
+One run each of `bench/store/targets.py`, at a load of about 80. The tables of each night were equal in all its runs. These are later runs of 10 million events at 200 MB/s, in seconds:
+
+| | Needed, MB | The link | curl | Scan | Admission | Its MB | After the scan |
+|---|---|---|---|---|---|---|---|
+| Narrow Parquet, a second run | 447 | 2.24 | 2.61 | 3.66 | 1.9 | 119 | 3.1 |
+| Wide Parquet, a third | 447 | 2.24 | 2.85 | 2.72 | 1.8 | 111 | 2.1 |
+| gzip CSV, a fourth | 578 | 2.89 | 3.58 | 4.37 | 3.2 | 23 | 0.9 |
+
+The scans took 1.40, 0.95 and 1.22 times as long as curl, and fetched the needed bytes to within 1 MB. The narrow one sent 44 MB more in repeats of late requests, and its worker still compiled for 5 s.
+[An earlier, quieter measurement](reading-a-bucket.md#the-rooflines) had both forms of Parquet within 7% of the link. Samples cost a quarter of so small a night's bytes, but no more on a larger one.
+
+With 5% of requests throttled and 1% a second late, 40 million events in 900 files took 24.3 s in a first run and 14.0 s in a second. Calm, they took 29.8 and 13.2 s. So the faults are within the noise, which is a fifth.
 
 ## A comparison that never ended
 
