@@ -72,6 +72,17 @@ The rehearsal now speaks TLS with the node's own certificate, and has handshakes
 
 The load was about 130, so **this shows no gain in all**, only that work has moved out of the requests.
 
+One round of `targets.py first` then compared `ac1b605b` with 0.15.0, at a load of 230 to 260. curl took 4.7 s for the bytes, where a quiet machine needs 1.4. **The target of 4 s is not shown.**
+
+| Seconds, and in brackets the worker's processor time | 0.15.0 | `ac1b605b` |
+|---|---|---|
+| A first run, after `cluster start` | 17.1 (30.5) | 11.3 (13.0) |
+| The worker's processor time in that start | (11.5) | (15.8) |
+| A second run | 8.6 (11.6) | 7.1 (8.6) |
+| A first run, from the worker's launch | 23.9 (49.2) | **27.8** (43.0) |
+
+So a first run's requests now cost 4.2 s, where 0.15.0's cost 19.4 and a second run's 3.3. From the launch it was slower, in that one pair: with no core free, warming up beside a run only competes with it.
+
 ## On real machines
 
 Four workers of eight cores closed 21,600 prepared files on `d2ba4dec`, launched together with the client. The first joined 2.5 s after the submission and the last after 3.9 s. The first task began after 5.4 s, of which the last 1.4 s
