@@ -27,6 +27,9 @@ alternately with psql from a ready CSV file. The machine had a load of over 100 
 
 Both tables had the same sum of row hashes, and a repeat took 1.3 s. The server's one process sets the pace, and one transaction cannot use more, so binary COPY was not tried.
 
+A later measurement had 10.1 million rows of seven columns, from a partitioned table of 47 files, under a load of about 85. psql took 23.0, 24.5 and 24.2 s, and `deliver` 32.0, 28.9 and 30.6 s
+in 370 MB. Those ratios of 1.39, 1.18 and 1.26 are worse, and still within the target of 1.5. The first round's sums of row hashes were equal.
+
 ## CSV
 
 DuckDB's `PARTITION_BY` names folders in its own way and may write several files for a value, and one query for each value reads the table that often. So each row gets its value in hexadecimal as a first field, and `SplitFiles`

@@ -8,27 +8,33 @@ A retry exported them again, got other rows, and was refused as a changed input.
 
 ## From COPY to Parquet
 
-Only the last of these was built. The others lost on paper.
-
 | Option | Verdict |
 |---|---|
-| DuckDB's `postgres` extension | It is downloaded at run time, which no other part of Reckon needs. |
-| COPY as CSV into a file, then `read_csv` | It needs disk for all the text. A second parser would have to agree on empty lines, line ends inside quotes and long lines. |
-| Binary COPY | Probably the fastest, but it needs a decoder of ours for each type, base-10000 numerics among them. |
-| Text COPY into a table function of DuckDB | Each message is one row, and the format has one escape rule. DuckDB casts the texts, so a decimal never is a float. Chosen. |
+| DuckDB's `postgres` extension | Not built. It is downloaded at run time, which no other part of Reckon needs. |
+| COPY as CSV into a file, then `read_csv` | Not built. It needs disk for all the text. A second parser would have to agree on empty lines, line ends inside quotes and long lines. |
+| Text COPY into a table function of DuckDB, which casts the texts | Built first, and last in commit `2ebc3f03`. Each value became a Java string, and the client's JVM had no optimising compiler. |
+| Binary COPY into vectors, and Reckon's own Parquet writer | Chosen. We had feared a decoder for each type, but only `numeric` takes more than a line or two. Any type that is wanted as text is spelt by the server. |
 
-Ten million rows of six columns took 45.6 s and 781 MB of resident memory, where psql's COPY to `/dev/null` took 7.0 s. That is one run, on a machine with a load of over 100 on 32 cores.
-The client's one thread was busy for 44 of those seconds; it was not profiled. The sum of all rows' hashes equalled that of the original Parquet.
-Reference tables are far smaller, so it stays. Try binary COPY first if events are ever extracted.
+A table of 10.1 million rows and six columns, in PostgreSQL on loopback, with psql and `extract` in turn. The machine had a load of about 85 on 32 cores.
+
+| | Seconds | Processor seconds of the client | Resident memory |
+|---|---|---|---|
+| psql's `\copy` to `/dev/null` | 11.9, 12.0, 9.0 | 2.1 to 2.3 | 10 MB |
+| Text COPY, one run | 46.1 | 40.3 | 698 MB |
+| Binary COPY | 14.9, 15.1, 10.1 | 12.0, 11.8, 10.9 | 758 MB |
+
+The sum of all rows' hashes equalled that of the original Parquet. The binary format and the optimising compiler came together, so what each gains alone is not known.
+A table with a `uuid` or a `time` is written by DuckDB from the same vectors, and was not timed.
 
 Traps that shaped the code:
 
 - `TRUNCATE` and rewrites are not seen through MVCC, so the tables are locked before the snapshot is taken.
-- PostgreSQL writes `0044-03-15 12:00:00 BC`, and DuckDB wants `(BC)` after the date.
+- PostgreSQL counts from 2000, so its last thirty years overflow a timestamp from 1970, and are refused. Its `-infinity` is one less than DuckDB's.
+- A cast to text is not what psql shows: it adds `/32` to an address, and spells `t` as `true`. `concat` uses the type's own output.
 - `char(n)` is compared without its padding there, and would be with it here, so joins would silently miss. The padding goes.
 - An unbounded `numeric` is what every `sum` in a view gives. Taking its scale from the data would change the column's type from night to night. A view with a cast would round
   silently, and needs the right to create one. So `--type` declares it, and each value is checked.
-- An error of PostgreSQL in the middle of a COPY must not look like the end of the rows. It is kept, and thrown before the file counts.
+- An error of PostgreSQL in the middle of a COPY must not look like the end of the rows. It fails the writer, so the file never counts.
 
 ## Whole or absent
 

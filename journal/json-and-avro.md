@@ -36,7 +36,33 @@ A new worker's first run took 6.8 processor seconds and 3.2 s, without the cache
 The first version was twice as slow as DuckDB, and the scanner was not the cause. A profile showed regular expressions and `BigDecimal`:
 the fast path took integers of up to 18 digits, and most random ids have 19. CSV had the same fault.
 
-Still on that slow path, and not timed: a `DOUBLE` of over 15 digits, a `UUID`, and a `TIMESTAMPTZ` without an offset. Avro's scan is not timed either.
+### Doubles in full, and UUIDs
+
+That measurement had no column that took the slow path, and so it hid the worst case: most writers print a `DOUBLE` with 16 or 17 digits. With one such column and a `UUID`, the scan took four times
+DuckDB's processor time. These are six million new lines of nine keys (1.4 GB), beside DuckDB 1.5.1 with four threads, under a load of about 90. All answers were equal. A worker's first run is in brackets.
+
+| Processor seconds | Few, with seven keys declared | All nine |
+|---|---|---|
+| Before | Not run | (28.6), 29.5 |
+| With both on the fast path | (6.0), 3.4, 2.9, 3.0 | (5.2), 3.5, 4.3, 3.6 |
+| DuckDB beside it | 2.8, 3.0, 2.8, 3.6 | 6.9, 6.9, 7.6, 5.8 |
+
+So Reckon is level where few columns are read, since it checks all that are declared, and needs half where all are. The command's wall time was 2.1 to 2.8 s, with a client's start that had no cache, and DuckDB's query took 1.1 to 2.5 s.
+The two fast paths were not timed apart.
+
+A `DOUBLE` must also have the digits that were written, which a library's parser does not tell. One corrected division gives the value, and its remainder answers both whether it is the nearest and whether
+the digits are its own. Near a tie, and for an exponent or over 18 decimals, the slow path still decides. So it does for a `TIMESTAMPTZ` without an offset, and for a `UUID` in CSV.
+
+### Avro's speed
+
+The same rows are 497 MB of unpacked Avro. Our DuckDB has no Avro, so only the answers were compared with its own, from Parquet.
+
+| Processor seconds | Few | All |
+|---|---|---|
+| First version | (5.3), 3.3, 3.4, 3.3 | (5.5), 5.9, 5.6, 5.6 |
+| Strings read into their column, decimals of up to eight bytes as longs, and unions passed over by readers of our own | (5.7), 2.7, 2.4, 2.6 | (4.2), 3.4, 3.3, 2.9 |
+
+That is only level with JSON, at a third of the bytes. What is left is a call through an interface for each value, and the library's decoder. Decoding whole blocks ourselves was not tried.
 
 ## Rules that were in doubt
 
@@ -64,10 +90,13 @@ Avro's library finds and unpacks the blocks. A `DatumReader` of ours decodes eac
 ## Checks against other writers
 
 50,000 random rows of eleven columns, with structs, lists, maps, decimals of 27 digits and three zones, were written by fastavro 1.12.1 in four codecs,
-and by Python's `json` in five styles. A cluster's tables and the reference's equalled pyarrow's file of the same rows. Snappy and zstandard are tested only on files of Avro's Java writer.
+and by Python's `json` in five styles. A cluster's tables and the reference's equalled pyarrow's file of the same rows.
 
 A small file was also saved in about 25 other ways, and none was misread. Other line ends, key orders, exponents, quoted numbers and dates with dots gave the same rows.
 An array, a comment, a code fence, a trailing comma, carriage returns alone, `NaN` as a decimal and dates such as `13/02/2027` gave no table.
+
+After the faster paths, 20,000 new rows of ten columns were written as JSON by Spark 4.1, DuckDB and Python in two styles, and as Avro by fastavro in all six codecs, with pyarrow packing the blocks of snappy and zstandard. A cluster's tables equalled pyarrow's file of the same rows.
+Of 36 other savings of a small JSON file, 22 gave the same rows and 11 were refused with their line. The other three had other content: a curly apostrophe, a NULL, and no bytes at all.
 
 ## Wrong guesses
 

@@ -29,3 +29,8 @@ A source of which no file is sound gets no such advice, since its options are th
 - `show` has the globs, and not the files that they matched.
 - Damage beyond a file's start or footer is found by a scan, one file a run.
 - A wrong size or checksum is listed for all files at once, as before, but without the options. `explain` without a cluster and `reference` name only the first fault.
+
+## Two faults that an independent check found
+
+- `--exclude 'day=4/depot=7'` left a folder out, but `*/depot=7` left out nothing, and that depot was billed. Exclusions had the rules of a source's path, where only a plain name is a folder. A glob now also counts for each folder above a file.
+- `index adopt --input` refused a night with exclusions as other input. It now takes them from the run's record.

@@ -27,6 +27,18 @@ These counts are arithmetic, for T writers and P partitions.
 The ranges cost a sample and one exchange. A hash of the row would cut finer than the task's index, but every column would pass through DuckDB for it.
 A writer sorts its rows by the columns, on disk if they do not fit, so it has one file open. It stores many files side by side, since each takes four syncs or one upload.
 
+Six million rows of six columns were copied by two workers of two slots, in turn, on a machine with a load of 100 to 300. The values are uneven.
+The first round's sums of row hashes equalled the input's, and each partitioned file had one value.
+
+| Table | Files | Seconds |
+|---|---|---|
+| Not partitioned | 8 | 0.99, 0.65, 0.71 |
+| 41 partitions | 47 | 2.18, 1.53, 1.87 |
+| 725 partitions | 732 | 3.35, 3.01, 2.44 |
+
+So the clause doubles the time of a pipeline that does nothing else. No larger table, and none on S3, was timed.
+In one more run a worker was killed after the first 30 files. It took 35 attempts for 25 tasks, and had the same rows.
+
 ## The bound
 
 Counting in the leader would have put a rule into the commit, and left the reference without it. So the statement gets a check of its own, which counts the distinct values.
