@@ -40,6 +40,9 @@ so the night's own time can vary by more than its loss. Every answer was checked
 | Small runs | Count | Median, s | Slowest 1%, s | The night alone, s | Beside them, s |
 |---|---|---|---|---|---|
 | `normal` | 79 | 0.36 | 0.65 | 71.8 | 78.2 (+9%) |
+| `high` | 74 | 0.30 | 0.56 | 63.7 | 74.0 (+16%) |
+
+Each row is one run. The second is over the aim of 15%, though none of the night's attempts gave way. The small runs' own 30 to 70 ms of a worker explain about 2% by arithmetic. We could not tell the rest from the machine's noise.
 
 ## Left
 

@@ -26,7 +26,7 @@ Only the last was built. The inquest already replans a failed run with its pinne
 
 A bare `SELECT` at first kept no rows. But that is how every existing pipeline writes its checks, the tester's too. To make it a temporary table like a named one would have changed
 the plans of all calm nights, and the rules for `error`. So `BareChecks` takes its rows from inside the bound report, where they are packed into a struct to be shown. A report that runs whole in DuckDB has no such place,
-and our first version then announced a trial without tables.
+and our first version then announced a trial without tables. The timeline of such a failed run is that of its last execution, which computed those rows.
 
 The files then go to a trial of their own, by links or by the store's copy. That gave expiry, `output`, `show` and the label `trial_numbers_not_real` for nothing. Keeping the failed run's staging
 would have kept all its half-written invoices for a day, and `output KEY` must go on failing for a failed key. The ledger records the trial before the copy, or the collector could take the files.

@@ -80,5 +80,15 @@ Each is one run, the first on day 4 and the second on day 6, and the changes wer
 | Its binders | 5.4 | 4.7 |
 | Leader and binders for one run, on days 4, 5 and 6, in ms | 227, 239, 235; again 246, 201, 213 | 197, 205, 170 |
 
-A cache of bindings was weighed and not built. DuckDB folds a run's variables into its plan, and they differ each day, so it would hardly ever hit. Only syntax trees could be kept, which are a ninth of a binder's time.
+Binders then got two more changes. They remember syntax trees, and look at their own memory only after they have used 20 ms of the processor, since those looks were a seventh of their time.
+With all of it, one series of 30 days gave the following. All 6,000 runs had the right rows and numbers. Other work shared the six cores, and the machine's load went from about 100 to 330 after day 17.
+
+| Day | 1 | 5 | 10 | 12 | 14 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|---|
+| Runs a minute | 474 | 691 | 854 | 1,146 | 1,136 | 701 | 607 | 758 |
+| Leader and binders for one run, ms | 177 | 127 | 112 | 85 | 85 | 94 | 111 | 106 |
+
+**That does not reach 1,200.** Day 30 costs 0.6 times day 1, but day 1 pays for compiling. It costs 1.25 times the best day, and this series cannot tell history from the rising load.
+
+A cache of bindings was weighed and not built. DuckDB folds a run's variables into its plan, and they differ each day, so it would hardly ever hit.
 One entry of the logbook for the numbers of many runs would save about 3% by the profile. It would matter more on S3, where a publication is three requests in a row.
