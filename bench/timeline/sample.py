@@ -17,7 +17,9 @@ from typing import TextIO
 PERIOD_SECONDS = 0.5
 PERIODS_TO_A_DUMP = 2
 SECTOR_BYTES = 512
-SLOT = re.compile(r'^"task-(?:early-)?\d+".*\n\s+java\.lang\.Thread\.State: (\w+).*\n((?:\t.*\n)*)', re.M)
+SLOT = re.compile(
+    r'^"task-(?:early-)?\d+".*\n\s+java\.lang\.Thread\.State: (\w+).*\n((?:\t.*\n)*)', re.M
+)
 SLOT_THREAD = re.compile(r'^"task-\d+"', re.M)
 OUR_CLASS = re.compile(r"\tat reckon\.(?:[a-z0-9]+\.)*([A-Z]\w*)")
 
