@@ -146,13 +146,11 @@ class WhatIsStoredTest {
         assertThat(close.uses(Rel.Sieve.class)).isTrue();
         assertThat(fetchedBy(close)).isLessThan(shelved / 3);
 
+        StoredFiles stored = StoredFiles.find(shelf, engine.input().toString(), close.planned().plan().sources().getFirst());
+        assertThat(IntStream.range(0, 4).mapToLong(stored::bytesOf).sum()).isBetween(shelved * 99 / 100, shelved);
+
         // The pile that is most wanted ends where its entry begins.
-        StoredFiles.Part first = StoredFiles.find(
-                        shelf,
-                        engine.input().toString(),
-                        close.planned().plan().sources().getFirst())
-                .partsOf(0)
-                .getFirst();
+        StoredFiles.Part first = stored.partsOf(0).getFirst();
         store.objects().values().iterator().next()[(int) first.offset() - 1] ^= 1;
         InProcess.Run damaged = run(sql);
         engine.assertSameRows(plain, damaged);

@@ -2,6 +2,7 @@ package reckon.input.stored;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -27,10 +28,18 @@ public final class StoredFiles {
      */
     public record Part(int firstPiece, int endPiece, String bundle, long offset, int bytes, long rows) {}
 
+    private record Place(String bundle, long offset) {}
+
     private final Source source;
     private final List<List<Part>> parts;
 
-    private StoredFiles(Source source, List<List<Part>> parts) {
+    /** The bytes of each entry's {@link Piles}, which end where it begins. */
+    private final Map<Place, Integer> piles = new HashMap<>();
+
+    private StoredFiles(Source source, Map<Name, Entry> index, List<List<Part>> parts) {
+        index.values().stream()
+                .filter(entry -> entry.count() == 0)
+                .forEach(entry -> piles.put(new Place(entry.bundle(), entry.offset() + entry.bytes()), entry.bytes()));
         this.source = source;
         this.parts = parts;
     }
@@ -42,7 +51,7 @@ public final class StoredFiles {
                 ? Map.of()
                 : shelf.index(new RowNames(shelf, root, source).group());
         if (index.isEmpty()) {
-            return new StoredFiles(source, Collections.nCopies(files, List.of()));
+            return new StoredFiles(source, index, Collections.nCopies(files, List.of()));
         }
         List<List<Integer>> slices = IntStream.range(0, files)
                 .boxed()
@@ -50,6 +59,7 @@ public final class StoredFiles {
                 .toList();
         return new StoredFiles(
                 source,
+                index,
                 Parallel.map(slices, Runtime.getRuntime().availableProcessors(), slice -> {
                             RowNames names = new RowNames(shelf, root, source);
                             return Lists.map(slice, file -> partsIn(index, names, source, file));
@@ -85,6 +95,13 @@ public final class StoredFiles {
     /** In the order of their pieces, from the first on. */
     public List<Part> partsOf(int file) {
         return parts.get(file);
+    }
+
+    /** On the shelf. Plans know only the entries' own bytes, since a scan may need no pile. */
+    public long bytesOf(int file) {
+        return partsOf(file).stream()
+                .mapToLong(part -> (long) part.bytes() + piles.getOrDefault(new Place(part.bundle(), part.offset()), 0))
+                .sum();
     }
 
     public boolean isWhole(int file) {

@@ -49,9 +49,7 @@ final class SourceFiles {
             Source.PinnedFile pinned = source.files().get(file);
             if (stored.isWhole(file) || pinned.pieces() == 0) {
                 states.add(State.KEPT);
-                storedBytes += stored.partsOf(file).stream()
-                        .mapToLong(StoredFiles.Part::bytes)
-                        .sum();
+                storedBytes += stored.bytesOf(file);
             } else {
                 states.add(large.contains(pinned) ? State.LARGE : State.PENDING);
             }
