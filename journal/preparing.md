@@ -40,7 +40,9 @@ So the leader keeps nothing that matters, and a killed client leaves little behi
 A source whose rows do not shrink would be read whole for nothing, so a pass gives up on it. My first rule decided after one gigabyte and remembered the verdict. One untypical depot that uploaded first
 would then have ended the evening's work. Now it takes a twentieth of the source too, and unread files are judged anew in each pass.
 
-With `--expect`, a file is read twice: for its rows, and whole for its checksum. One reading could do both.
+With `--expect`, a file was at first read twice: for its rows, and whole for its checksum. Now the worker reads it into memory as it opens it, takes the checksum, and scans those bytes. The leader stores the checksums that are right,
+in one bundle a pass, and its old comparison finds and words the others. For 60 million events that moved 3,458 MB, where the files have about 3,100 and the rows 84. Hashing the scan's own ranges would have needed them in order, and it reads columns side by side.
+A file that is too large to hold is still read twice.
 
 ## The tasks of a close
 
@@ -103,6 +105,6 @@ Neither gain was measured again. My first short encoding gave all lone surrogate
 
 ## Not built
 
-- **The hard night** gains only stored surveys and checksums. The design's second entry for each file needs a rewrite of the dedup, with a way back to the originals on a full tie.
+- **The hard night** gained only stored surveys and checksums, until [piles](piles.md). The design's second entry for each file needs a rewrite of the dedup, with a way back to the originals on a full tie.
 - **Partitioned rows.** With 384 partitions and 1,500 bundles a close would make 576,000 requests of 80 kB (arithmetic), so bundles would first have to be merged.
 - **Filters that only DuckDB can test** are left to the run, although `explain` lists them among the stored filter's terms. A source with no other is read in part, and then given up.

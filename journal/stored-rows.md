@@ -84,7 +84,14 @@ Fourteen shelves live through the same story. The names of thirteen lack one par
 | The stamp and the checksum of a verification | A correction under the old list; a wrong list |
 
 **The design's guess that every part can be shown was wrong.** In a folder the stamp has the inode, so it also tells the place, path, size and time. Nine parts matter only where ETags of different objects are equal.
-Twelve more keep apart what gives the same rows, or change only together with another part in these stories. The test lists both sets, and fails for a new part that is in none.
+Twelve more keep apart what gives the same rows, or change only together with another part in these stories. The test listed both sets, and fails for a new part that is in none.
+
+**Later, most of those 21 were shown after all,** by leaving parts out together. Without the stamp, the place of a file must still keep two roots apart, and without both the run must go wrong. Each part now has one change of its own on new shelves,
+so the random story needs only two shelves, and no spare seeds. That shows 18 more. `Scope.project` and `Scope.build` go wrong by being found at all, since their rows are the same.
+Three are redundant, and the story goes right without all of them: a file's format, which its dialect's class repeats; the format of surveys, which is always Parquet; and the id of a layout, whose loss is a miss.
+
+In the rewrite, four parts at first seemed shown by their rows, when only the run's record differed: an earlier change had switched to a column that corrections left alone.
+The stories now have JSON, Avro with piles, and exclusions. They also store and restore tasks under the real names of stages, but by a small class of the test, and not through the scheduler.
 In place of a mutant that stores a sieved scan, `WhatIsStoredTest` asserts that such a scan stores nothing.
 
 `RandomPipelinesTest` runs its pipelines with one shelf for all, while files are rewritten, added and withdrawn. Of 200 seeds, 194 of the 249 plans read stored rows, and none differed.

@@ -183,7 +183,7 @@ They need bundles of many files, and a file's number in each row. **An early ded
 
 **The hard night** has no stable filter, and all rows as pages would be about two thirds of its bytes. It needs two entries a file: the passing rows, and the key and order columns of all others.
 That is about 18 bytes an event, or 40%, and 1.8 times the bytes in all. The close sieves the second by the keys of the first. A full tie between a passing and a failing row needs the original,
-so this is a new rewrite, near to [one that lost](reduce-by-key.md). Until it is tried, the hard night gains only facts.
+so this is a new rewrite, near to [one that lost](reduce-by-key.md). Until it is tried, the hard night gains only facts. [Piles](piles.md) took its place, and [rows by partition](rows-by-partition.md) were weighed again.
 
 ## The first slices
 

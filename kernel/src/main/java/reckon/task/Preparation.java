@@ -195,7 +195,7 @@ public final class Preparation {
         State state = switch (kept.verdict()) {
             case STORED -> State.STORED;
             case TOO_YOUNG -> State.TOO_YOUNG;
-            case TOO_LARGE, UNFIT -> State.TOO_LARGE;
+            case TOO_LARGE, CHEAP, UNFIT -> State.TOO_LARGE;
         };
         int file = kept.split().file();
         Digests.Digest digest = digests.of(source.files().get(file).path());

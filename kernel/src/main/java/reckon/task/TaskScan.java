@@ -24,6 +24,12 @@ final class TaskScan implements BatchStream {
     /** Storing rows lengthens a scan by up to their share of its bytes: see journal/stored-rows.md. */
     private static final int LEAST_SAVING = 8;
 
+    /**
+     * Storing adds a fifth to a scan of cached Parquet, so it is done only where waiting for bytes hides it: see
+     * journal/price-of-storing.md. For a source up to this size it costs under 50 ms of one core, and is always done.
+     */
+    private static final long FREE_BYTES = 128 << 20;
+
     private final Task task;
     private final Attempt attempt;
     private final Rel.Scan scan;
@@ -101,6 +107,10 @@ final class TaskScan implements BatchStream {
         keeper = own;
         Scanner all = open(splits, use.columns(), filters);
         all.tell(own);
+        if (source.spec().format().isColumnar()
+                && use.columns().stream().mapToLong(column -> source.storedBytes(column.name())).sum() > FREE_BYTES) {
+            own.onlyWhile(all::waitsForBytes);
+        }
         return Streams.pick(all, use.columns(), layout);
     }
 

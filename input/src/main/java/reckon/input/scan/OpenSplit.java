@@ -18,6 +18,7 @@ import reckon.input.format.PieceTest;
 import reckon.input.format.Pin;
 import reckon.input.format.StoredColumn;
 import reckon.input.store.HashedFile;
+import reckon.input.store.ReadPace;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
 import reckon.plan.FileRead;
@@ -161,6 +162,10 @@ final class OpenSplit implements FileRows {
     /** To be called after its last row. */
     void finishHash() {
         file.finishCover();
+    }
+
+    ReadPace pace() {
+        return file.pace();
     }
 
     FileRead hashed() {

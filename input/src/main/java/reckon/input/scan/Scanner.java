@@ -14,6 +14,7 @@ import reckon.columns.RowFilter;
 import reckon.input.published.ClaimSource;
 import reckon.input.store.PageCache;
 import reckon.input.store.ReadHash;
+import reckon.input.store.ReadPace;
 import reckon.input.store.Store;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
@@ -50,6 +51,7 @@ public final class Scanner implements BatchStream {
     private boolean closed;
     private @Nullable OpenSplit current;
 
+    private ReadPace pace = ReadPace.NONE;
     private long inputRows;
     private long passedRows;
     private long skippedRows;
@@ -132,6 +134,11 @@ public final class Scanner implements BatchStream {
         return inputRows + skippedRows;
     }
 
+    /** Whether its files are far away, or their disk has held it up so far. */
+    public boolean waitsForBytes() {
+        return splits.areFar() || (current == null ? pace : pace.and(current.pace())).hasWaited();
+    }
+
     /** What it has read so far, of the source with this index in the plan. */
     public Scanned scanned(int index) {
         // A scan under a limit stops in the middle of a split.
@@ -190,6 +197,7 @@ public final class Scanner implements BatchStream {
 
     private void finish(OpenSplit split) {
         split.finishHash();
+        pace = pace.and(split.pace());
         reads.add(split.hashed());
     }
 

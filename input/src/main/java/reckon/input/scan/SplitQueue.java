@@ -67,6 +67,10 @@ final class SplitQueue implements AutoCloseable {
         digests = wanted;
     }
 
+    boolean areFar() {
+        return store.window().isPresent();
+    }
+
     boolean hasMore() {
         return position < splits.size();
     }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -31,6 +32,8 @@ public final class RowKeeper implements Scanner.Listener {
         TOO_YOUNG,
         /** Its rows would save too little, or do not fit in memory. */
         TOO_LARGE,
+        /** It can be read again too quickly to be worth it. */
+        CHEAP,
         /** Another scan might refuse one of its lines, or the file has copies. */
         UNFIT
     }
@@ -56,6 +59,7 @@ public final class RowKeeper implements Scanner.Listener {
     private final Bundle bundle;
     private final Limits limits;
     private final Consumer<Kept> onSplit;
+    private BooleanSupplier isDear = () -> true;
     private final Instant start = Instant.now();
     private List<byte[]> pages = new ArrayList<>();
     private @Nullable Piling piling;
@@ -79,8 +83,16 @@ public final class RowKeeper implements Scanner.Listener {
         return bundle;
     }
 
+    /** Has it keep a split only if reading is dear when the split's first rows come. */
+    public void onlyWhile(BooleanSupplier readingIsDear) {
+        isDear = readingIsDear;
+    }
+
     @Override
     public void rows(Split split, Batch batch, long inputRows) {
+        if (rows == 0 && refusal == null && !isDear.getAsBoolean()) {
+            refuse(Verdict.CHEAP);
+        }
         if (refusal != null || hasStopped) {
             return;
         }
@@ -150,7 +162,10 @@ public final class RowKeeper implements Scanner.Listener {
         if (hasStopped || !names.suits(split.file()) || split.endPiece() <= split.firstPiece()) {
             return Verdict.UNFIT;
         }
-        if (refusal != null || savesTooLittle((double) readBytes, 0)) {
+        if (refusal != null) {
+            return refusal;
+        }
+        if (savesTooLittle((double) readBytes, 0)) {
             return Verdict.TOO_LARGE;
         }
         return Stamps.vouchesFrom(start, names.placeOf(split.file()), read.stamp())

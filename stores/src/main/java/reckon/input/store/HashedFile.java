@@ -31,6 +31,7 @@ public final class HashedFile implements OpenFile {
     private final ReadHash hash;
     private Future<List<Long>> partSizes = CompletableFuture.completedFuture(List.of());
     private ByteRange cover = NOTHING;
+    private ReadPace pace = ReadPace.NONE;
     private long expectedUpTo;
     /** The parts of the cover that the last two calls of {@link #expect} reached over. */
     private ByteRange earlier = NOTHING;
@@ -84,6 +85,10 @@ public final class HashedFile implements OpenFile {
         }
     }
 
+    public ReadPace pace() {
+        return pace;
+    }
+
     public FileRead soFar() {
         FileRead read = hash.result(entry.path(), hasItsStamp() ? stamp : FileRead.NO_STAMP);
         List<Long> sizes = knownPartSizes();
@@ -123,7 +128,9 @@ public final class HashedFile implements OpenFile {
         int most = file.isLocal() ? PIECE_BYTES + PIECE_BYTES / 2 : Integer.MAX_VALUE;
         for (long at = offset; target.hasRemaining(); ) {
             ByteBuffer piece = target.slice(target.position(), Math.min(most, target.remaining()));
+            long start = System.nanoTime();
             file.read(at, piece);
+            pace = pace.and(new ReadPace(piece.limit(), System.nanoTime() - start));
             hash.add(at, piece.flip());
             at += piece.limit();
             target.position(target.position() + piece.limit());

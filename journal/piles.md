@@ -1,0 +1,58 @@
+# The hard night, prepared: all rows, in piles
+
+## The problem
+
+On the hard night the filter may not pass the dedup, so the [stable scan](preparing.md) drops no row, and `prepare` stored nothing. A run [scans twice](reduce-by-key.md): five columns for the keys of the passing rows,
+and then all 17 behind a sieve of those keys. The target is a close in half of that time.
+
+## The options
+
+Bytes are for one event, of which Parquet has 51. Only the last line was built and **measured**. The others are **arithmetic**, from [the sizes of the columns](pages.md).
+
+| Stored | Bytes stored | Fetched at the close | Against it |
+|---|---|---|---|
+| Nothing | 0 | 59, measured | |
+| All rows as pages | 28 | 56 | Both scans would fetch them all. |
+| Passing rows apart from the others | 28 | 30 | Just half of the bytes, so not half of the time |
+| Passing rows, and only the keys of the others | 7 | 58 | The rivals are in every row group, so the originals are fetched for them. |
+| Passing rows, and the key and order of the others ([the design](stored-work.md)) | 18 | 19 | A task would send other rows with the shelf than without it, so two attempts' digests would differ. The plan itself would have to blank the other columns, and ties would have to look at the filter's columns first. |
+| Only the rows of those legs that pass anywhere so far | 7 | 8 | One late row with a new leg would have the whole night read again. |
+| **All rows: the passing ones apart, and the others in piles by `leg`** | **27.6** | **8.3** | It stores half of the night, and its gain depends on the data. |
+
+The sieve [already tests each key column alone](small-sieves.md) where that has few values. On this night 5 of 24 legs have a passing row, so it drops four fifths of the rows by one column. Piles let it do that before they are fetched.
+
+**Since every row is kept whole, nothing had to be proved about ties, errors or plans.** The sorting is only a zone map. So it is no part of a name, and rows that were sorted for another day's filter are still right.
+
+## How it works
+
+- The planner notes the filter that waits above a dedup or a window, with the keys (`LateFilter`).
+- `prepare` takes the term of it that passes the fewest rows of a split's first batch, if that is under a quarter. It takes one term and not all, because the sieve's first scan leaves out the terms that drop little, and must still be able to skip the piles.
+- The passing rows are the split's entry. The piles lie just before it, and the entry has their values, sizes and checksums. With entries of their own, the leader's index of a full night would have been 100 MB in place of 8 (arithmetic).
+- A scan that tests the term needs no pile. Any other asks its filters about each pile's value. The piles of values with passing rows lie together, so they take one request.
+- If one wanted pile is damaged, the split is read from its file. So it is if the piles are larger than the columns that the scan needs of the file.
+
+## Figures (measured)
+
+This is `bench/store/closes.py` on 60 million events in 902 files (seed 58231), with two workers of four slots. The store and all nodes shared eight cores with other work, on a machine of 32 with a load of over 100.
+**So the seconds say little, and the target of a half is not shown by them.** All outputs equalled the reference's.
+
+| One run each, on new processes | Seconds | MB through the store | GETs | Workers' CPU s |
+|---|---|---|---|---|
+| 0.15.0 | 27.5 | 3,906 | | 72.7 |
+| Unprepared | 22.9 | 3,705 | 5,487 | 54.6 |
+| Preparing 99% of the files, which stored 1,640 MB | 19.5 | 4,638 | 2,960 | 56.1 |
+| **The close** | 13.5 | **617** | 3,204 | 29.8 |
+
+Preparation and close together moved 1.42 times the bytes of the unprepared run. The main job's limit of 1.15 is not met here.
+
+## What is left
+
+- Where no key column has few values, or passing rows have them all, a close fetches about half of the unprepared bytes (arithmetic). Blanking in the plan would bring that to a third.
+- The full night would store about 830 GB (arithmetic), which is over the default bound of 500 GiB.
+- Both scans fetch all columns of the passing rows, with a request for each file. A pile is asked for only once its entry has come.
+- Only `prepare` makes piles, so a second run of an unprepared hard night gains nothing.
+- `explain` counts only the entries in the bytes to fetch.
+
+## A wrong guess
+
+The first test passed without ever fetching a pile. It drew `leg` and `kind` from `hash(i, 2)` and `hash(i, 4)`, whose last bits agree, so no failing row had a passing row's leg. Only the assertion that damage costs bytes showed that.
