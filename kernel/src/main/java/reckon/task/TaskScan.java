@@ -108,7 +108,10 @@ final class TaskScan implements BatchStream {
         Scanner all = open(splits, use.columns(), filters);
         all.tell(own);
         if (source.spec().format().isColumnar()
-                && use.columns().stream().mapToLong(column -> source.storedBytes(column.name())).sum() > FREE_BYTES) {
+                && use.columns().stream()
+                                .mapToLong(column -> source.storedBytes(column.name()))
+                                .sum()
+                        > FREE_BYTES) {
             own.onlyWhile(all::waitsForBytes);
         }
         return Streams.pick(all, use.columns(), layout);

@@ -146,7 +146,10 @@ class WhatIsStoredTest {
         assertThat(close.uses(Rel.Sieve.class)).isTrue();
         assertThat(fetchedBy(close)).isLessThan(shelved / 3);
 
-        StoredFiles stored = StoredFiles.find(shelf, engine.input().toString(), close.planned().plan().sources().getFirst());
+        StoredFiles stored = StoredFiles.find(
+                shelf,
+                engine.input().toString(),
+                close.planned().plan().sources().getFirst());
         assertThat(IntStream.range(0, 4).mapToLong(stored::bytesOf).sum()).isBetween(shelved * 99 / 100, shelved);
 
         // The pile that is most wanted ends where its entry begins.
