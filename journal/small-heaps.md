@@ -53,7 +53,8 @@ G1 sizes its survivor space anew for each collection, so a task's rows die there
 With regions of 1 MB, a page of 600 KB would take a whole one, which no budget counts. Regions of 4 MB took less processor time in `number` (19.7 s against 20.9) and `batches` (27.6 against 34.8).
 
 A worker gets this G1 if it has three slots or more and under 200 MB of heap for each. One or two slots lose little by a pause of one thread, and roomier heaps seldom need a full collection; those keep [what they had](large-workers.md).
-G1 needs more memory beside the heap.
+G1 needs more memory beside the heap. After the same cases, a worker of 560 MiB had 562 MiB of private memory with the new code, under a profiler, and 445 with the old.
+The JVM gave 46 MB of that to G1. Its mark stack now starts small, and idle zstd contexts are let go.
 
 The tighter the heap, the more all this gains. With 560 MB, the least for four slots, and 4 million rows:
 
@@ -63,3 +64,46 @@ The tighter the heap, the more all this gains. With 560 MB, the least for four s
 | `batches` | 125.8, 184, 1,163 | 9.7, 36, 21 |
 
 Cold pages go to disk as they are, so `dedup` now writes 0.38 bytes for each that it exchanges, in place of 0.32.
+
+## Beside DuckDB
+
+`bench/slow/spill.py DIR --parts wide --scale 0.5 --worker-mib 560 --passes 1`: 4 million rows, and 1,120 MiB for each engine. That is a third of the bytes exchanged in `chain`, and more than all of them in `dedup`, so it is not the
+quarter that the target names. G1 still had regions of 1 MB. Every case was its first run on the cluster, the cores were shared, and all rows were equal. Memory counts each worker's 130 MB of mapped files.
+
+| Case | Reckon: s, CPU s, memory GB | Written for each byte exchanged | DuckDB | Times DuckDB's time |
+|---|---|---|---|---|
+| `batches`, the cluster's first run | 15.2, 53, 1.24 | 0.39 | 5.4, 27, 1.79 | 2.82 |
+| `chain` | 18.3, 56, 1.37 | 0.38 | 16.6, 47, 1.86 | 1.11 |
+| `dedup` | 3.5, 17, 1.44 | 0.38 | 3.2, 17, 1.58 | 1.10 |
+| `group` | 4.6, 18, 1.45 | 0.28 | 2.3, 12, 1.23 | 2.06 |
+| `join` | 7.0, 26, 1.48 | 0.36 | out of memory | |
+| `number` | 8.0, 30, 1.50 | 0.37 | 12.2, 32, 1.77 | 0.66 |
+
+**The target was missed there:** 49.7 s against 39.5 in total, and two cases over 1.3.
+
+## A lost worker
+
+`--parts loss --scale 1 --worker-mib 400`: `chain` on 2 million rows, three workers of two slots, and one killed at 55% of a calm run's time. One run each, with equal rows. The load changed from mode to mode, so compare only within one.
+
+| Edges | Calm: s, GB written, at the peak | With the kill |
+|---|---|---|
+| keep | 7.8, 0.66, 0.66 | 10.3, 0.76, 0.76 |
+| stream | 13.1, 0.65, 0.38 | 19.1, 1.02, 0.78 |
+| durable | 13.2, 1.34, 0.95 | 15.0, 1.46, 1.14 |
+
+## The main job
+
+Four runs of 40 million events on two workers of four slots and 2 GB, which keep the serial collector. The workers took 13.8, 8.9, 7.0 and 6.1 CPU seconds before, and 11.1, 8.4, 6.9 and 6.8 after, the last under a profiler.
+The later build has other work too, and these outputs were not compared. The profile has nothing cheap: unpacking Snappy takes 21% of it, routers 6%, and no method behind the scan over about 1%.
+
+## Short runs
+
+At a load of 200, a count of one small file waited 74 to 103 ms for its first task, and `above-own-average` 207 to 285 ms of its 0.5 s. One admission of 208 ms had 87 of binding, 47 of planning, 21 in the ledger, 15 of pinning and 11 at the shelf.
+The planner's profile is [as flat as before](fixed-cost.md#what-is-left), and nothing was changed. That case's scans do skip their row groups now. Their largest part is hashing the bytes that they skip, for the run's record of its input.
+
+## What is left
+
+- `batches` stores all rows a second time, between its two windows. The second stage could read the first edge again and repeat the `lag`, which would cost a sort of the keys and save an exchange.
+- `group` copies each text three times in its reader: out of the pages, into a store that grows by half, and out again. The collector still took 28% of it with 560 MB. Groups could refer to their pages.
+- Large pages of Snappy, which DuckDB writes unless told otherwise, are still unpacked whole.
+- The output's zstd and the input's together take a quarter of `dedup`. DuckDB reads the same, but writes Snappy.

@@ -74,6 +74,8 @@ Large edges no longer pass through the heap's store, are not folded ahead, and t
 What is left is each task's own partition, which outlives a young collection. No pool of pages was built: a page's planes are found from its array's end, and folds and shared tables keep pages beyond their task.
 Partitions of a quarter of the size would mostly die young, by arithmetic, but make four times the files.
 
+[small-heaps.md](small-heaps.md) goes on from here, and builds that pool after all.
+
 ## Plans
 
 | Case | Change | Effect |
