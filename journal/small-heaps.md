@@ -46,17 +46,20 @@ So lending mends only what is lent. A join's table, the keys of groups and each 
 | G1 as it comes | 8M | 13.3 | 6.4 | 46 |
 | New code: serial, 96 MB of young | 4M | 6.8 | 4.0 | 31 |
 | Serial with two survivor spaces of 64 MB, before the last three remedies | 4M | 13.2 | 11.7 | 94 |
-| G1 that begins to mark at 85%, with large survivor spaces | 4M | 4.5 | 1.2 | 3 |
-| **The same with regions of 4 MB**, under more load | 4M | 5.8 | 1.9 | 7 |
+| **G1 that begins to mark at 85%, with large survivor spaces** | 4M | 4.5 | 1.2 | 3 |
+| The same with regions of 4 MB, under more load | 4M | 5.8 | 1.9 | 7 |
 
 G1 sizes its survivor space anew for each collection, so a task's rows die there, and it frees large arrays without a full collection. Fixed survivor spaces take their room from a heap that has none.
-With regions of 1 MB, a page of 600 KB would take a whole one, which no budget counts. Regions of 4 MB took less processor time in `number` (19.7 s against 20.9) and `batches` (27.6 against 34.8).
+
+**A wrong guess:** regions of 4 MB took less processor time in `number` (19.7 s against 20.9) and `batches` (27.6 against 34.8), and were chosen at first. Then a task of `totals-by-name` ran out of heap with 560 MB, and had to be repeated.
+The likely cause is that hash tables are powers of two plus a header, so that one of 4 MB takes 8. With G1's own regions of 1 MB, two runs of that case had no such failure, and took 26 and 31 CPU seconds where the serial collector took 28.
+A page of 600 KB still takes a whole region, which no budget counts. That case fills its heap under every collector, and `KeyCodes` may make a table of 8 MB after its aggregate has been found full.
 
 A worker gets this G1 if it has three slots or more and under 200 MB of heap for each. One or two slots lose little by a pause of one thread, and roomier heaps seldom need a full collection; those keep [what they had](large-workers.md).
 G1 needs more memory beside the heap. After the same cases, a worker of 560 MiB had 562 MiB of private memory with the new code, under a profiler, and 445 with the old.
-The JVM gave 46 MB of that to G1. Its mark stack now starts small, and idle zstd contexts are let go.
+The JVM gave 46 MB of that to G1. Its mark stack now starts small, and idle zstd contexts are let go; five other cases then left 474 MiB.
 
-The tighter the heap, the more all this gains. With 560 MB, the least for four slots, and 4 million rows:
+The tighter the heap, the more all this gains. With 560 MB, the least for four slots, and 4 million rows ("after" had regions of 4 MB, and ran under a profiler):
 
 | | Before: s, CPU s, full collections | After |
 |---|---|---|
@@ -68,7 +71,7 @@ Cold pages go to disk as they are, so `dedup` now writes 0.38 bytes for each tha
 ## Beside DuckDB
 
 `bench/slow/spill.py DIR --parts wide --scale 0.5 --worker-mib 560 --passes 1`: 4 million rows, and 1,120 MiB for each engine. That is a third of the bytes exchanged in `chain`, and more than all of them in `dedup`, so it is not the
-quarter that the target names. G1 still had regions of 1 MB. Every case was its first run on the cluster, the cores were shared, and all rows were equal. Memory counts each worker's 130 MB of mapped files.
+quarter that the target names. Every case was its first run on the cluster, the cores were shared, and all rows were equal. Memory counts each worker's 130 MB of mapped files.
 
 | Case | Reckon: s, CPU s, memory GB | Written for each byte exchanged | DuckDB | Times DuckDB's time |
 |---|---|---|---|---|
@@ -90,6 +93,9 @@ quarter that the target names. G1 still had regions of 1 MB. Every case was its 
 | keep | 7.8, 0.66, 0.66 | 10.3, 0.76, 0.76 |
 | stream | 13.1, 0.65, 0.38 | 19.1, 1.02, 0.78 |
 | durable | 13.2, 1.34, 0.95 | 15.0, 1.46, 1.14 |
+
+`bin/faults 61 4 -Dfaults.memory=290m` passed, with 18 published runs and at least 250 MB of blocks on disk. Its three faults paused or cut off nodes and killed none, and workers of one slot keep the serial collector.
+The hard night was only tried with 10 million events, which do not spill: 3.9 s with 560 MB and 4.2 with 4 GB. Four times the rows and TPC-H were not measured.
 
 ## The main job
 
