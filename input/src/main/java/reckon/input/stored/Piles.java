@@ -24,7 +24,7 @@ import reckon.work.Entry;
 record Piles(Expr term, @Nullable Column column, byte[] values, List<Pile> piles) {
     static final int ANY_VALUE = -1;
 
-    /** @param value the row of {@code values} that all of its rows have, or {@link #ANY_VALUE} */
+    /** @param value the row among the values that all of its rows have, or {@link #ANY_VALUE} */
     record Pile(int value, int bytes, int checksum) {}
 
     /**
