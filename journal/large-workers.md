@@ -41,8 +41,21 @@ Each variant is only flags in `bin/reckon`. The parallel one was `-XX:+UseParall
 Only the optimising compiler uses the processor's instructions for AES-GCM, and a worker's high thresholds delayed it for about 2.4 GB of TLS. That is nearly a worker's whole share of a close.
 Workers and coordinators now compile `com.sun.crypto.provider` at once. Before, that code had 38% of the workers' samples in a close over TLS, and 8% of a leader's while it admitted 200,000 files.
 
+## A hot task borrows
+
+A task's share of the operators' memory was fixed, so a hot one spilled beside slots that used little. A loan cannot be called back, since no operator can be made to spill from outside.
+
+| Option, each only reasoned about | |
+|---|---|
+| Lend the shares of idle slots, and close those | A hot task reaches its limit while later waves fill the slots. The leader would also have to know. |
+| One pool, of which each task is sure of half a share | Where all tasks are large, the first would make the others split their rows twice. A task that fits its share could fail. |
+| **Lend up to a quarter of all, while half of all is free** | Kept. Nobody's share shrinks, and at worst 9% of the heap comes out of its spare quarter. |
+
+So a task can have three times its share with 8 slots, and 17 times with 64. Unit tests cover the rule, and **no gain has been measured.** DuckDB's limit for each slot is as it was.
+
 ## What is left
 
-- A heap of 32 GB or more has no compressed pointers, so it cannot use the start-up cache.
-- Spill threads and a task's share of memory do not follow the slots yet. A larger send window [gained nothing](where-the-time-goes.md#what-we-tried-there-and-what-failed).
-- On fresh memory and a busy host, G1 still paused for up to 0.86 s.
+- A heap of 32 GB or more has no compressed pointers, so it cannot use the start-up cache. A second cache, recorded with `-XX:-UseCompressedOops`, works for a program of one class.
+- Spill threads do not follow the slots yet. A larger send window [gained nothing](where-the-time-goes.md#what-we-tried-there-and-what-failed).
+- On fresh memory and a busy host, G1 still paused for up to 0.86 s. Since then a large heap [is touched in the background](fetching-ahead.md#on-real-machines-it-was-slower-at-first).
+- Folding and the played warm-ups have not been compared on large workers, and so stay. On one real worker, folds took 12 processor seconds beside 84 in tasks, and only 1.7 of them during the scan.
