@@ -113,6 +113,30 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void numbersFromTheSeriesOfAnotherProject() {
+        SortedMap<String, Event.Numbers> told = new TreeMap<>();
+        told.put("acme/REC", new Event.Numbers(1, 100));
+        Path run = trial.cluster.warehouse().resolve("first");
+        assertThat(RowCheck.of(Job.of("first", Pipeline.RECEIPTS), told, run, trial.input))
+                .anyMatch(violation -> violation.detail().contains("acme/REC, which is not its project's"));
+    }
+
+    @Test
+    void aStartedSeriesThatHasMovedWithoutARun() {
+        Event.Status last = History.only(Event.Status.class, sound).getLast();
+        Function<Long, List<Violation>> standingAt = number -> {
+            SortedMap<String, Long> series = new TreeMap<>(last.series());
+            series.put("NEW", number);
+            List<Event> events = new ArrayList<>(with(new Event.Status(last.span(), "c1", last.runs(), series)));
+            events.addFirst(new Event.Asked(0, "series start NEW"));
+            return HistoryCheck.of(events);
+        };
+        assertThat(standingAt.apply(0L)).isEmpty();
+        assertThat(standingAt.apply(1L))
+                .anyMatch(violation -> violation.detail().contains("do not end where"));
+    }
+
+    @Test
     void aLostRow(@TempDir Path copy) throws IOException {
         assertThat(withRows(copy, "second", "copies", "FROM sound WHERE id <> 5"))
                 .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
