@@ -33,17 +33,21 @@ The sieve [already tests each key column alone](small-sieves.md) where that has 
 
 ## Figures (measured)
 
-This is `bench/store/closes.py` on 60 million events in 902 files (seed 58231), with two workers of four slots. The store and all nodes shared eight cores with other work, on a machine of 32 with a load of over 100.
-**So the seconds say little, and the target of a half is not shown by them.** All outputs equalled the reference's.
+This is `bench/store/closes.py` on 60 million events in 902 files (seed 58231), with two workers of four slots. The store and all nodes shared eight cores with other work, on a machine of 32 with a load of 85 to 260.
+All outputs equalled the reference's. The three rounds ran in turn, each on new processes, and 0.15.0 ran once before them.
 
-| One run each, on new processes | Seconds | MB through the store | GETs | Workers' CPU s |
-|---|---|---|---|---|
-| 0.15.0 | 27.5 | 3,906 | | 72.7 |
-| Unprepared | 22.9 | 3,705 | 5,487 | 54.6 |
-| Preparing 99% of the files, which stored 1,640 MB | 19.5 | 4,638 | 2,960 | 56.1 |
-| **The close** | 13.5 | **617** | 3,204 | 29.8 |
+| | Seconds | MB through the store | Workers' CPU s |
+|---|---|---|---|
+| 0.15.0 | 27.5 | 3,906 | 72.7 |
+| Unprepared | 21.6, 18.7, 23.4 | 3,734, 3,687, 3,853 | 51, 49, 53 |
+| Preparing 99% of the files, which stored 1,640 MB | 24.8, 18.9, 23.6 | 4,643, 4,642, 4,643 | 61, 51, 60 |
+| **The close** | **17.1, 13.3, 18.3** | **605, 622, 626** | 32, 35, 36 |
 
-Preparation and close together moved 1.42 times the bytes of the unprepared run. The main job's limit of 1.15 is not met here.
+**The close moved a sixth of the bytes, but took 0.71 to 0.79 of the time, where the target is a half.** That is a miss on this machine. The target's 200 million events on quiet cores were not measured.
+The bytes need 1.5 s of the link. Of the last close's 18.3 s, 3.9 were admission, 2.8 the first scan, 6.3 the second, and 5.3 the rest. The scans made about 3,000 requests on 400 new connections, and each was only eight tasks, since tasks are sized by the entries' bytes.
+The requests go by the files, so a night with larger files should fare better. The next step is to lay a bundle's entries side by side, after all of its piles, which would spare over half of the requests (arithmetic).
+
+Preparation and close together moved 1.4 times the bytes of the unprepared run. The main job's limit of 1.15 is not met here.
 
 ## What is left
 
@@ -53,6 +57,8 @@ Preparation and close together moved 1.42 times the bytes of the unprepared run.
 - Only `prepare` makes piles, so a second run of an unprepared hard night gains nothing.
 - `explain` counts only the entries in the bytes to fetch.
 
-## A wrong guess
+## Wrong guesses
+
+The filter was at first looked for only among the columns of the scan itself. An independent tester (a model) found that a view of the files, which renames them, hid it.
 
 The first test passed without ever fetching a pile. It drew `leg` and `kind` from `hash(i, 2)` and `hash(i, 4)`, whose last bits agree, so no failing row had a passing row's leg. Only the assertion that damage costs bytes showed that.

@@ -129,8 +129,9 @@ class WhatIsStoredTest {
                        CASE WHEN leg %s AND hash(5 * i + 1) %% 2 = 0 THEN 'billed' ELSE 'seen' END AS kind, md5(i::VARCHAR) AS note
                 FROM range(%s) t(i)""";
         String sql = """
+                CREATE VIEW scans AS FROM 'scans/*/*.parquet';
                 CREATE TABLE result AS SELECT * FROM (
-                    SELECT * FROM 'scans/*/*.parquet' QUALIFY row_number() OVER (PARTITION BY parcel, leg ORDER BY revision DESC, id) = 1)
+                    SELECT * FROM scans QUALIFY row_number() OVER (PARTITION BY parcel, leg ORDER BY revision DESC, id) = 1)
                 WHERE kind = 'billed';
                 """;
         engine.write("scans/early", 4, events.formatted("< 2", "400000"));

@@ -3,6 +3,7 @@ package reckon.planner.rewrite.filter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Column;
@@ -67,12 +68,20 @@ public final class StableFilters {
         if (keys.isEmpty() || !Sieves.isRescannable(filter.input().inputs().getFirst())) {
             return Optional.empty();
         }
-        return filter.operators()
-                .filter(rel -> rel instanceof Rel.Scan scan && scan.source() == source)
-                .map(scan -> new LateFilter(
-                        MovingFilter.weakened(filter.predicate(), part -> Rels.covers(scan, part)),
-                        Lists.filter(keys, scan.columns()::contains)))
-                .filter(late -> !late.filter().reads().isEmpty())
+        return atScan(filter.input().inputs().getFirst(), filter.predicate(), Lists.map(keys, Column::ref), source);
+    }
+
+    /** Follows a predicate and keys, which are on the operator's columns, down to the source's scan. */
+    private static Optional<LateFilter> atScan(Rel rel, Expr predicate, List<Expr> keys, int source) {
+        if (rel instanceof Rel.Scan scan && scan.source() == source) {
+            List<Column> own = Lists.filter(scan.columns(), column -> keys.contains(column.ref()));
+            return Optional.of(new LateFilter(MovingFilter.weakened(predicate, part -> Rels.covers(scan, part)), own))
+                    .filter(late -> !late.filter().reads().isEmpty());
+        }
+        UnaryOperator<Expr> below =
+                rel instanceof Rel.Project project ? Rels.inlining(project.assignments()) : UnaryOperator.identity();
+        return rel.inputs().stream()
+                .flatMap(input -> atScan(input, below.apply(predicate), Lists.map(keys, below), source).stream())
                 .findFirst();
     }
 
