@@ -56,7 +56,8 @@ It therefore lacks at most that long of each slot.
 
 `RandomShelf` adds the loss of all workers with or without the leader, deleted entries, a shelf that fails or hangs, a bad row, and edited plans. A restart for disagreeing digests counts as a broken promise there.
 
-`Seeds 0 1400 auto stored`, in two parts, kept every promise: 53,609 faults, 4,343 keys published and 11,613 tasks restored. Ten thousand seeds have not been run.
+`Seeds 0 1400 auto stored`, in two parts, kept every promise: 53,609 faults, 4,343 keys published and 11,613 tasks restored. Later, on `5b431142`, so did `Seeds 0 10000 auto stored`: 371,795 faults, 30,545 keys published and 80,693 tasks restored.
+Seeds 10,000 to 11,500 kept them with the two changes below. These seeds have no rescue, which [has simulators of its own](warehouse-as-witness.md#evidence).
 
 The mutant gives names to the readers of a choice, and loses everything when 7 of 12 have finished. The digests then restart the run, and its output is right. With the digests blinded as well,
 the checker reports that the published output differs from the reference. `CheckpointsTest` keeps both.
@@ -87,6 +88,47 @@ So the second submission costs 7 to 10% of a night, where 0.15.0 took 74 to 98%.
 **The calm night** stored 73 MB, and the simulator gives it under 1% more time. On real workers the cost was lost in the noise, and is not measured. The main job of 40 million events from a slow store fetched 2,019 MB and stored 56.4 MB
 of rows. All else on the shelf, checkpoints, facts and tallies, was 0.23 MB in 17 objects. So its first exchange is not stored twice.
 
+## Two gaps that were closed
+
+**Streamed edges.** A plan for one worker streams its early edges, by estimates that can be fifty times too low, and a streamed block was forgotten before anyone could store it. Pricing the modes again during the run would need a new order, and would come after the first tasks.
+So the producer decides: a task that took a second or more and made under 4 MB a second keeps its blocks, and says that it is whole. That is the price of a checkpoint at the store's assumed speed. It is shown only in the simulator.
+
+**A look during an outage** finds nothing, as on an empty shelf. A run whose first look found nothing now looks once more when its own first upload has succeeded.
+
+## Every schedule, with checkpoints on S3
+
+The same night on four workers of one core, with the warehouse and the shelf on MinIO, at a load of 65 to 160. The build had both changes. Redone is reckoned as above, against a calm ratio of 1.085 from two runs. Every published night had DuckDB's rows.
+The *short* night has a quarter of the work in each task, and takes 69 CPU s.
+
+| Schedule | Three runs | Target | |
+|---|---|---|---|
+| All workers and the leader | 26%, 28%, 26% | 25% | **Missed** |
+| All nodes | 29%, 36%, 27% | 25% | **Missed** |
+| The leader and two workers | 10%, 10%, 10% | 15% | Met |
+| A real deadline, at 92%, 83% and 79% of the short night | 7%, 9%, 4% | 15% | Met. Five more nights met their deadlines. |
+| One of 40 tables fails its check: the second submission over the first | 8%, 7%, 5% | 10% | Met |
+| The coordinators restart, and the store is away for 36 s (short) | No task again | Nothing | Met. Waiting and up to two copies of tasks took 5 or 6 CPU s. |
+| One coordinator gone and a second restarted (short) | Answers after 26, 24 and 25 s; 3%, 7%, 16% | A minute | Met. In the third the leader was the one that went. |
+| 120 s of notice, in a task of 40 s or more (three drains in one night, on a folder) | Left after 48, 58 and 49 s; nothing redone | Nothing | Met |
+
+**The two misses are new processes.** With all workers gone, four new JVMs took 17 to 20% of a night outside their tasks, over two thirds of that in the compilers. The tasks that were running are most of the rest, and a copy of the last task on a cold worker up to 2%, or once 5%.
+After a loss of power the workers also warm up while they wait for a leader. Nothing was changed for these. [Compiling less](what-to-compile.md) moves that time into the main job's first run, the warm-up uses cores that would idle, and a copy trades processor time for seconds.
+The cost is 11 to 14 CPU s for each process, so it would be 2% of a night ten times as long (arithmetic).
+
+The calm night was compared with the same build whose leader was patched to store and find no checkpoint. The two did not run in turn, but one series after the other.
+
+| | With checkpoints | Without |
+|---|---|---|
+| The main job of 80 million events from the slow store, a first run and three more, seconds | 22.9; 15.3, 15.6, 16.1 | 26.1; 16.7, 16.5, 15.7 |
+| Its workers' CPU s | 45.1; 23.9, 27.2, 24.8 | 48.0; 26.9, 27.0, 25.9 |
+| Its PUTs and listings in later runs | 140 to 144; 55 to 67 | 118; 35 to 42 |
+| The short night on warm workers, CPU s | 68.8, 68.6, 69.0, 63.0, and on another cluster 72.7, 71.2, 75.3 | 69.2, 68.1, 69.5 |
+
+So the main job loses nothing that can be seen, beyond some 25 small writes and 20 listings. The short night's mean is 1% higher, but its clusters differ by more than the 5% that are allowed. Its uploading threads took 0.7 CPU s a night.
+
+In one run the leader changed again, 14 s after the fault. The run did no more work than the others, but `redone_seconds` said 144 where they said 4 and 6, and `explain --analyze` showed most restored tasks as not reused.
+An inventory does not say that a finished attempt only restored, so the third leader cannot count what it spared. That is not mended.
+
 ## Wrong guesses
 
 - The first night on real workers redid 102%, with right rows. A name could not yet hold a file's format, and a look that fails is only a miss. Safety hid the bug, so the tests of faults assert that tasks were reused.
@@ -94,9 +136,8 @@ of rows. All else on the shelf, checkpoints, facts and tallies, was 0.23 MB in 1
 
 ## Left
 
-- Edge modes are still priced from estimates, before the run, and a streamed edge cannot be stored. Planned for one worker, the night above streamed its first two edges.
+- Edge modes are still priced from estimates. A stage of many quick tasks on a streamed edge cannot be stored, however costly the stages before it were.
 - Tasks that number or write run again. So does costly work in their stage, unless an aggregate ends it.
 - Notes are by key. Another key finds stored stages only if it happens to get the same tasks. One changed file renames every stage behind its source.
 - A worker that is asked for a task of which one edge has been freed stores nothing of it.
-- A run that goes on does not look again after a look that the store's outage left empty.
 - Nothing was tried on real machines, or with more than four workers that store at once.
