@@ -84,6 +84,16 @@ quarter that the target names. Every case was its first run on the cluster, the 
 
 **The target was missed there:** 49.7 s against 39.5 in total, and two cases over 1.3.
 
+Only `dedup` was run at a quarter, once, with the final code and equal rows: `--scale 2.5 --worker-mib 560`, which exchanges 4.71 GB. The load fell from about 130 to 57 meanwhile.
+
+| | s | CPU s | Memory, GB | Scratch written, GB |
+|---|---|---|---|---|
+| Reckon | 32.9 | 117 | 1.08 | 1.75 |
+| DuckDB | 35.6 | 139 | 1.88 | 5.90 |
+| Reckon on a quarter of the rows | 6.0 | 31 | 1.05 | 0.44 |
+
+Four times the rows so took 5.5 times as long, which **misses** the target of five, and 3.8 times the processor time.
+
 ## A lost worker
 
 `--parts loss --scale 1 --worker-mib 400`: `chain` on 2 million rows, three workers of two slots, and one killed at 55% of a calm run's time. One run each, with equal rows. The load changed from mode to mode, so compare only within one.
@@ -95,7 +105,7 @@ quarter that the target names. Every case was its first run on the cluster, the 
 | durable | 13.2, 1.34, 0.95 | 15.0, 1.46, 1.14 |
 
 `bin/faults 61 4 -Dfaults.memory=290m` passed, with 18 published runs and at least 250 MB of blocks on disk. Its three faults paused or cut off nodes and killed none, and workers of one slot keep the serial collector.
-The hard night was only tried with 10 million events, which do not spill: 3.9 s with 560 MB and 4.2 with 4 GB. Four times the rows and TPC-H were not measured.
+The hard night was only tried with 10 million events, which do not spill: 3.9 s with 560 MB and 4.2 with 4 GB. TPC-H was not measured.
 
 ## The main job
 
