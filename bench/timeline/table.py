@@ -65,7 +65,7 @@ def usage(workers: list[list[Sample]], others: list[list[Sample]], start: float,
             ", ".join(f"{part / ticks:.0%}" for part in cores),
             ", ".join(f"{part / max(1, moved['time']) / 1e6:.0f}" for part in traffic),
             ", ".join(
-                f"{name} {count / slots.total():.0%}" for name, count in slots.most_common(4)
+                f"{name} {count / slots.total():.0%}" for name, count in (+slots).most_common(4)
             ),
             f"{statistics.mean(stores):.0%}, {max(stores):.0%}",
         ]
