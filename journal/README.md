@@ -74,6 +74,10 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Leaving files out](leaving-files-out.md)
 - [Stored rows and facts, as built](stored-rows.md)
 - [Preparing](preparing.md)
+- [The hard night, prepared](piles.md)
+- [Rows stored by partition, and an early dedup](rows-by-partition.md)
+- [What storing costs a run](price-of-storing.md)
+- [A slot's next task fetches while it computes](fetching-ahead.md)
 
 ## Scans and operators
 
@@ -92,6 +96,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Fold on arrival](fold-on-arrival.md)
 - [Storing a task's files](storing-files.md)
 - [Wide rows, and five slow plans](wide-rows.md)
+- [What fills a small worker's heap](small-heaps.md)
 
 ## The exchange and recovery
 
@@ -116,6 +121,8 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [One patience under any leader](one-patience.md)
 - [Writing a large edge once](write-once.md)
 - [Checkpoints](checkpoints.md)
+- [Homes by pace](homes-by-pace.md)
+- [Where the worst close loses its seconds](worst-close.md)
 
 ## Admission
 
@@ -123,7 +130,9 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Admission and publication on many machines](admission.md)
 - [Admission and the client, off the critical path](quick-admission.md)
 - [Bounded admission](bounded-admission.md)
+- [Admitting while the workers start](head-of-a-night.md)
 - [Priorities](priorities.md)
+- [A lane for small runs](a-lane-for-small-runs.md)
 - [Trials](trials.md)
 - [The differences of two runs](differences.md)
 - [How a client follows the leader](client-failover.md)
@@ -147,6 +156,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [The warehouse as a witness](warehouse-as-witness.md)
 - [Shared rounds](shared-rounds.md)
 - [Projects](projects.md)
+- [No project uses up another's limits](limits-of-projects.md)
 
 ## Billing once
 
@@ -165,7 +175,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 
 - [Extracting PostgreSQL tables](extract.md)
 - [Delivering a run](deliver.md)
-- [Partitioned output, which is not built](partitioned-output.md)
+- [Partitioned output](partitioned-output.md)
 
 ## Starting quickly
 
@@ -207,6 +217,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Making ordinary reports quick](tuning-reports.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [Where the time goes, from a bucket](where-the-time-goes.md)
+- [A quarter of the night, on real machines](quarter-night.md)
 
 ## Checks of releases
 
@@ -236,6 +247,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Second readings of changed fault tests](second-readings-for-0.12.0.md)
 - [What stays open in the input, and the checks of 0.13.0](limits-of-input.md)
 - [The checks of 0.17.0](checks-of-0.17.0.md)
+- [An independent check of 0.17.0](independent-check-of-0.17.0.md)
 
 ## Overturned
 

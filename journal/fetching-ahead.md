@@ -60,7 +60,7 @@ Two changes followed, in `597361f3`:
 - **A heap of 8 GB or more is touched from the worker's start,** by threads of the lowest priority. Cores are idle for 45 to 72% of admission. The JVM's own option would hold the start up for that time.
   `MADV_POPULATE_WRITE` was not tried: it holds the lock that every new thread's stack needs.
 
-**Neither has been timed.** Until one is, fetching ahead has shown no gain on real machines.
+With both, [closes on the same machines](quarter-night.md) took 36 to 47 s against 49 and 63. Neither was timed alone.
 
 ## A wrong turn
 
