@@ -246,8 +246,18 @@ public final class Job {
         boolean forgets = assign.push()
                 && edges.stream().anyMatch(edge -> shape.edges().get(edge).forgets())
                 && !isCostly(millis, output);
-        output.result =
-                new Result(attempt(), stage(), task(), millis, report, made, seen, peaks, countRemote(), !forgets);
+        output.result = new Result(
+                attempt(),
+                stage(),
+                task(),
+                millis,
+                report,
+                made,
+                seen,
+                peaks,
+                countRemote(),
+                !forgets,
+                restored != null);
         return output;
     }
 

@@ -41,7 +41,8 @@ public record NamedStage(int id, String name, List<Integer> inputs, List<Integer
                         result.peaks(),
                         peak -> new Result.Peak(edges.applyAsInt(peak.edge()), peak.partition(), peak.rows())),
                 0,
-                true);
+                true,
+                result.reused());
     }
 
     private static long[] byName(long[] digests, List<Integer> edges) {

@@ -28,7 +28,8 @@ public record Renumbering(RunShape earlier, RunShape next, Inheritance inheritan
                 reordered(result.seen(), before.inputs(), after.inputs()),
                 Lists.map(result.peaks(), peak -> new Result.Peak(edge(peak.edge()), peak.partition(), peak.rows())),
                 result.remoteBytes(),
-                result.whole());
+                result.whole(),
+                result.reused());
     }
 
     private long[] reordered(long[] digests, List<Integer> before, List<Integer> after) {

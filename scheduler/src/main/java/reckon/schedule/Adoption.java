@@ -88,7 +88,7 @@ final class Adoption {
         if (place != null && isNews) {
             task.stored = new Order.Restore(stage, place);
         }
-        if (task.finished == null) {
+        if (!task.isComputed) {
             task.origin = new Task.Origin(stored.run(), result);
         }
         if (task.wanted && !isRead) {

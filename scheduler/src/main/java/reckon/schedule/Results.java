@@ -124,7 +124,11 @@ final class Results {
             run.close(attempt, state, "");
         }
         attempt.state = state;
-        task.origin = attempt.restores || state == State.OVERTAKEN ? task.origin : null;
+        attempt.restores = result.reused();
+        if (!attempt.restores && state != State.OVERTAKEN) {
+            task.isComputed = true;
+            task.origin = null;
+        }
         attempt.endedMillis = run.now;
         attempt.startedMillis = attempt.leftSlotMillis(run.now) - result.millis();
         run.shuffledBytes += state == State.OVERTAKEN ? 0 : result.remoteBytes();

@@ -88,9 +88,12 @@ final class Task {
     /** Where its blocks are stored. Its next attempt fetches them, and needs no input. */
     Order.@Nullable Restore stored;
 
-    /** The stored attempt that was found before the task had finished, unless one has computed it since. */
+    /** The stored attempt that stands in for computing it. Null once it {@link #isComputed}. */
     @Nullable
     Origin origin;
+
+    /** An attempt that counts has computed it. One that only restored its blocks has not, under whichever leader. */
+    boolean isComputed;
 
     /** Its result is stored, or on its way. */
     boolean isRecorded;

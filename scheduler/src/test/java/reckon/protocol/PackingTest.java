@@ -51,6 +51,7 @@ class PackingTest {
                             new long[0],
                             List.of(new Result.Peak(1, 2, 3)),
                             0,
+                            true,
                             true),
                     null));
 

@@ -143,7 +143,8 @@ final class ScriptedCluster implements Effects {
                 .mapToLong(_ -> Result.term(assign.task(), 0))
                 .toArray();
         var report = new TaskReport(0, List.of(), files, List.of());
-        return new Result(assign.attempt(), assign.stage(), assign.task(), 100, report, made, seen, List.of(), 0, true);
+        return new Result(
+                assign.attempt(), assign.stage(), assign.task(), 100, report, made, seen, List.of(), 0, true, false);
     }
 
     private void report(String worker, Report report) {

@@ -77,6 +77,13 @@ final class SimulatedLeadership implements Host<SimulatedRun> {
         return director.scheduler().timeline(runId);
     }
 
+    int reusedTasks(String runId) {
+        return director.scheduler().view(runId).stream()
+                .flatMap(view -> view.stages().stream())
+                .mapToInt(stage -> stage.reused())
+                .sum();
+    }
+
     private void timed(Runnable work) {
         if (node.leadsIn(term)) {
             long start = simulation.stopwatchNanos.getAsLong();

@@ -95,6 +95,7 @@ final class SimulatedRun implements HostedRun, HostedRun.Review {
     public void commit(List<TaskReport> reports, RunFigures figures) {
         submission.figures = figures;
         submission.timeline = leadership.timeline(run.id());
+        submission.reusedTasks = leadership.reusedTasks(run.id());
         var finished = new Finished(
                 run,
                 execution,

@@ -46,6 +46,7 @@ final class Submission {
     RunFigures figures;
 
     List<AttemptView> timeline = List.of();
+    int reusedTasks;
     int checks;
     int restarts;
     int revisions;

@@ -2,12 +2,15 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
@@ -80,6 +83,21 @@ class CheckpointsTest {
         assertThat(lost.seconds()).isPositive();
         assertThat(lost.extraWorkOver(night().run())).isLessThan(0.05);
         assertThat(lost.figures().redoneSeconds()).isBetween(2.0, 25.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {4, 10})
+    void whatTheyHaveSparedStillCountsAfterAnotherChangeOfLeader(double laterSeconds) {
+        Scenario once = night().whenFinished(LAST_HEAVY, 3, (night, _) -> loseAll(night))
+                .run();
+        Scenario twice = night().whenFinished(LAST_HEAVY, 3, (night, _) -> {
+                    loseAll(night);
+                    night.at(laterSeconds, _ -> night.faults.kill(night.leader(), 1));
+                })
+                .run();
+        assertThat(twice.extraWorkOver(once)).isLessThan(0.02);
+        assertThat(twice.figures().redoneSeconds()).isCloseTo(once.figures().redoneSeconds(), within(2.0));
+        assertThat(twice.run.reusedTasks).isPositive().isEqualTo(once.run.reusedTasks);
     }
 
     @Test
