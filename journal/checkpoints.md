@@ -62,7 +62,44 @@ Seeds 10,000 to 11,500 kept them with the two changes below. These seeds have no
 The mutant gives names to the readers of a choice, and loses everything when 7 of 12 have finished. The digests then restart the run, and its output is right. With the digests blinded as well,
 the checker reports that the published output differs from the reference. `CheckpointsTest` keeps both.
 
-## Measured
+## How the schedules were measured
+
+The scripts are not in the project, so this is what a repeat needs.
+
+**The cluster** is on one machine: three coordinators, and four workers with `--slots 1 --memory 1g`. Each worker is pinned to a core, and has its own folder, `--machine` and loopback address. The input is in a local folder.
+
+**The input** is 2 million rows in 24 Parquet files with row groups of 20,000, dated ten minutes back. `id` counts up, and the other columns are hashes of it: `k1` to `k4` have about 50,000 values each, `cust` has 20,011, and `v` lies from 100,000 to 899,999.
+
+**The night** has four views like `s1`, each on the one before and partitioned by the next key. The hashing costs time and leaves `v` as it is, so DuckDB gives the expected rows without it.
+`SALT` is new for each night, so that none finds another's work. `WEIGHT` is 2,000, or 500 for the short night.
+
+```sql
+CREATE VIEW s0 AS FROM read_parquet('ev/*.parquet');
+CREATE VIEW s1 AS
+SELECT * REPLACE (v + length(md5(repeat(v::VARCHAR, WEIGHT) || 'SALT')) - 32 AS v)
+FROM (SELECT * REPLACE (100000 + (v * 31 + row_number() OVER (PARTITION BY k1 ORDER BY v, id)) % 800000 AS v) FROM s0);
+-- s2, s3 and s4 likewise
+CREATE TABLE inv AS
+SELECT next_number('INV', row_number() OVER (ORDER BY cust)) AS no, cust, total, n
+FROM (SELECT cust, sum(v)::BIGINT AS total, count(*) AS n FROM s4 GROUP BY cust);
+```
+
+**The meter** adds up the user and system time of all worker processes, the killed ones included, from `/proc` every 0.1 s. The fault strikes when `/v1/runs/KEY/detail`, asked every 0.2 s, shows 89% of the four costly stages' tasks finished.
+A night's ratio is its processor time at publication over that at the fault. *Redone* is that ratio over a calm night's, less one: 320.3 / 234.7 / 1.085 gives 26%. Several nights follow each other on one cluster.
+
+| Schedule | What is done. To kill is to send SIGKILL, and a replaced worker has a new name, address and folder. |
+|---|---|
+| The leader and all workers, or two | They are killed together. The workers are replaced at once, and the coordinator starts again. |
+| All nodes | All are killed, and start again with their folders. |
+| A deadline | It is set to 87% of the last calm night's time. The key is submitted again when it has failed. Redone is both submissions' processor time over a calm night's, less one. |
+| The store is away | MinIO and all coordinators are killed, and the coordinators start again. MinIO starts 36 s after one of them leads. |
+| One coordinator gone | One is killed for the rest of the night. A second later a follower is killed and started, and the time runs from that start until there is a leader. |
+| Notice | The night has one view of weight 14,000, and the workers have `--notice 120s`. One gets SIGTERM in the first 8 s of a costly task, and is replaced when it has left. |
+| One of 40 tables | Each table sums its own file of 50,000 rows into 100 numbered customers, with hashing of weight 3,000, and has a check for negative totals. One file has a large negative value, or text that is no number. It is mended, and the key is submitted again. |
+
+## First measurements
+
+[The later table](#every-schedule-with-checkpoints-on-s3) has the current figures of the schedules.
 
 The night has four exchanges with twelve costly tasks behind each, on four workers of one core, which also ran the coordinators. The machine's load was 30 to 150 on 32 cores, and the same work took
 237 to 314 CPU s up to the fault. So each night is its own yardstick: *redone* is the workers' processor time, new processes included, over what they had used at 89%, beside the same ratio of a calm night (1.07, from one run).
@@ -127,7 +164,9 @@ The calm night was compared with the same build whose leader was patched to stor
 So the main job loses nothing that can be seen, beyond some 25 small writes and 20 listings. The short night's mean is 1% higher, but its clusters differ by more than the 5% that are allowed. Its uploading threads took 0.7 CPU s a night.
 
 In one run the leader changed again, 14 s after the fault. The run did no more work than the others, but `redone_seconds` said 144 where they said 4 and 6, and `explain --analyze` showed most restored tasks as not reused.
-An inventory does not say that a finished attempt only restored, so the third leader cannot count what it spared. That is not mended.
+An inventory did not say that a finished attempt only restored, so the third leader could not count what it had spared. Now every result says whether it was `reused`, also one that a witness remembers,
+and a stored attempt is credited to each task that no attempt has computed. In `CheckpointsTest`, one change of leader gives 9.2 s and 42 reused tasks. A second gave 72.5 s, and now gives 8.4 s and the same 42.
+The figure is a little low, probably because the third leader credits all of a stored attempt of which the first one's tally had only a part. The mend was not run on real workers.
 
 ## Wrong guesses
 
