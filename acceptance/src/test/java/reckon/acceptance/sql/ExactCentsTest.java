@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -376,6 +377,7 @@ class ExactCentsTest {
             | due, none FROM (FROM one PIVOT (round(sum(gross - gross / 1.2), 2) FOR word IN ('n/a' AS due, 'x' AS none) GROUP BY nought)) | 0.01,null
             | * FROM (PIVOT (SELECT *, range % 2 AS k FROM one, range(5)) ON k IN (0, 1) USING round(sum(gross / 1.2 - gross), 2), round(avg(gross) * 1.5 - 0.04, 2), round(avg(gross - gross / 1.2), 2), sum(gross - gross / 1.2)::DECIMAL(4, 2), round(sum(price / range)) GROUP BY nought) | 0,-0.02,0.01,0.01,0.02,Infinity,-0.01,0.01,0.01,0.01,83.0
             | round(sum(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross - gross / 1.2), 2), round(max(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross) * 1.5 - 0.04, 2) FROM one, range(3) | 0.01,0.01,0.01,0.01
+            | round(sum(gross - gross / 1.2 ORDER BY word), 2), round(avg(gross - gross / 1.2 ORDER BY word DESC, nought), 2), round(max(DISTINCT gross - gross / 1.2 ORDER BY gross - gross / 1.2), 2), round(sum(ALL gross - gross / 1.2), 2), round(sum(measured / 1 ORDER BY word), 2) FROM one | 0.01,0.01,0.01,0.01,1.01
             """)
     void everySpellingIsExact(String macros, String query, String expected) throws IOException {
         String before = """
@@ -387,6 +389,18 @@ class ExactCentsTest {
                     .as(output.toString())
                     .containsExactly(expected);
         }
+    }
+
+    @Test
+    void columnsThatALambdaChoosesAreExactBesideAFloat() {
+        String sql = """
+                CREATE TABLE result AS SELECT gross FROM (
+                    SELECT round(0.03 - COLUMNS(lambda name: name <> 'word') / 1.2, 2)
+                    FROM (SELECT gross, 1::FLOAT AS f, word FROM 'one/*.parquet'))""";
+        List<String> rows = RunningCluster.rows(
+                "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
+        ExpectedToFail.because(
+                "it is computed in DOUBLEs", () -> assertThat(rows).containsExactly("0.01"));
     }
 
     @ParameterizedTest

@@ -144,10 +144,14 @@ sealed interface Formula {
             return Optional.empty();
         }
         return switch (function) {
-            case "sum", "avg", "mean", "min", "max" ->
-                count == 1 && call.sql().isRepeatable()
-                        ? aggregate(call, function.replace("mean", "avg"), arguments.getFirst())
+            case "sum", "avg", "mean", "min", "max" -> {
+                // An exact total does not depend on the order of its rows.
+                Fragment first = arguments.getFirst();
+                int order = first.next(0, "order");
+                yield (count == 1 || order < first.size()) && call.sql().isRepeatable()
+                        ? aggregate(call, function.replace("mean", "avg"), first.slice(0, order))
                         : Optional.empty();
+            }
             case "fdiv" ->
                 Optional.of(new Step("floor", List.of(new Step("/", Lists.map(arguments, Formula::of)), number(0))));
             case "coalesce", "ifnull" -> choice(call.sql(), arguments);
@@ -171,7 +175,7 @@ sealed interface Formula {
 
     private static Optional<Formula> aggregate(Operand call, String function, Fragment argument) {
         boolean isDistinct = argument.at(0).is("distinct");
-        Formula value = of(isDistinct ? argument.slice(1, argument.size()) : argument);
+        Formula value = of(isDistinct || argument.at(0).is("all") ? argument.slice(1, argument.size()) : argument);
         if (value instanceof Given && !function.equals("avg")) {
             return Optional.empty();
         }
