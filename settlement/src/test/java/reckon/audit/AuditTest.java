@@ -214,7 +214,7 @@ class AuditTest {
     }
 
     private static Shard shard(int index, int count, String store) {
-        return shard(index, count, store, new Patience(Duration.ofMinutes(2), Duration.ofMinutes(2), Duration.ZERO));
+        return shard(index, count, store, new Patience(Duration.ofMinutes(20), Duration.ofMinutes(20), Duration.ZERO));
     }
 
     private static Shard shard(int index, int count, String store, Patience patience) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
@@ -70,7 +71,13 @@ class HeavyRunsTest {
                                     .json(),
                             "t"))
                     .containsExactly("5");
-            assertThat(Files.readString(worker.log())).contains("the worker starts again");
+            // That run may have passed in the lane, so it does not show that the slot is back.
+            Instant due = Instant.now().plus(Duration.ofMinutes(4));
+            while (!Files.readString(worker.log()).contains("the worker starts again")) {
+                assertThat(Instant.now()).as("the worker starts again").isBefore(due);
+                Thread.sleep(100);
+            }
+            cluster.run("last", SMALL, "--deadline", "4m").expect(0);
             assertThat(worker.process()).isPresent();
         }
     }
