@@ -20,7 +20,7 @@ From a bucket, [the full night](where-the-time-goes.md) and [the slow store](sto
 |---|---|
 | `HostileTextsTest` | It drew a project's name for each run, so the ledger refused nearly all. Once that was mended, it found that `PublishedRuns` gave a negative last turn in two ways. |
 | `SqlLimitsTest` | An expected failure had stopped failing, since the view's readers now scan it separately. With a third reader the limit still shows. |
-| `HeavyRunsTest` | A small run now passes a stuck task in the lane, before its worker starts again. The test waits for that restart, and then runs another. Only `StuckTasksTest` still shows the restart for a run that waits. |
+| `HeavyRunsTest` | A small run now passes a stuck task in the lane, before its worker starts again. We first made the test wait for that restart, which a second reader found weaker. Its next run is now too large for the lane, and its assertions are as before. |
 | `AuditTest` | Its sound shards gave each other two minutes, and one took 135 s at a load of 140. They now have twenty. |
 
 Most new tests of processes were not repeated ten times on two cores. [The independent check](independent-check-of-0.17.0.md) has its own entry.

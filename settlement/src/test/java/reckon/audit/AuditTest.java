@@ -159,7 +159,7 @@ class AuditTest {
         PathUtils.copyDirectory(folder.resolve("input"), damaged);
         Files.writeString(damaged.resolve("rates/rates.parquet"), "not Parquet");
         int holder = NIGHT.files().stream().map(Night.File::name).toList().indexOf("rates/rates") % SHARDS;
-        Patience patient = new Patience(Duration.ofMinutes(2), Duration.ofMinutes(2), Duration.ofMinutes(2));
+        Patience patient = new Patience(Duration.ofMinutes(20), Duration.ofMinutes(20), Duration.ofMinutes(20));
         Expectation sound = new Expectation(NIGHT, folder.resolve("input"), false, SHARDS);
 
         var _ = Meeting.inParallel(IntStream.range(0, SHARDS).boxed().toList(), index -> {

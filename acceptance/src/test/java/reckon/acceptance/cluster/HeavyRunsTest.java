@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
@@ -48,6 +47,12 @@ class HeavyRunsTest {
                     CREATE TABLE t AS SELECT count(DISTINCT md5(i::VARCHAR))
                     OVER (ORDER BY i ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) AS n
                     FROM range(1000000) t(i)""";
+            // A small run would pass in the lane, and not need the slot.
+            String large = """
+                    CREATE TABLE t AS SELECT max(n) AS n
+                    FROM (SELECT row_number() OVER (ORDER BY hash(i), i) AS n FROM 'many.parquet')""";
+            Path many = Files.createDirectories(cluster.input()).resolve("many.parquet");
+            RunningCluster.rows("COPY (FROM range(10000000) t(i)) TO '" + many + "'");
             cluster.run("first", SMALL).expect(0);
             local.client(Duration.ofMinutes(1))
                     .post(
@@ -66,18 +71,12 @@ class HeavyRunsTest {
             cluster.call("cancel", "endless").expect(0);
 
             assertThat(RunningCluster.table(
-                            cluster.run("next", SMALL, "--deadline", "4m")
+                            cluster.run("next", large, "--deadline", "4m")
                                     .expect(0)
                                     .json(),
                             "t"))
-                    .containsExactly("5");
-            // That run may have passed in the lane, so it does not show that the slot is back.
-            Instant due = Instant.now().plus(Duration.ofMinutes(4));
-            while (!Files.readString(worker.log()).contains("the worker starts again")) {
-                assertThat(Instant.now()).as("the worker starts again").isBefore(due);
-                Thread.sleep(100);
-            }
-            cluster.run("last", SMALL, "--deadline", "4m").expect(0);
+                    .containsExactly("10000000");
+            assertThat(Files.readString(worker.log())).contains("the worker starts again");
             assertThat(worker.process()).isPresent();
         }
     }
