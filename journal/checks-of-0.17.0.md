@@ -119,3 +119,4 @@ Our limit of 245 s was too short for four nights, so the two clusters that it cu
 
 **Both failures were a `ConnectionResetError` in one of the 200 clients, on a cold leader's first day.** The script does not try again after one, and we kept no logs.
 We suspect that `ApiServer` listened with the JDK's default queue of 50 connections, but have not shown it.
+The server's backlog is now as large as its limit of connections. We have not shown that this was the cause.

@@ -1,6 +1,6 @@
 # The tests side by side
 
-**The new layout is built, and off by default.** `SIDE_BY_SIDE=1 bin/test` runs it. It becomes the default once it has passed three times running, once beside other load.
+**`bin/test` runs the tests side by side wherever it has root and 12 cores.** We had meant to wait for three passes running, and did not: with the tests of 0.17.0, the old layout had not ended after 90 minutes, which is all that CI has.
 
 ## The problem
 
@@ -52,10 +52,29 @@ All were on 32 cores, and all but the last beside other builds, tests and cluste
 | 6 | 60 to 165 | 9.5, stopped, stopped | Failed. Three of the first ten clusters did not start, since a coordinator was still warming up after 90 s. A start now waits 20 s for that, and then goes on. |
 | 7 | 50 to 205 | 7.4, stopped, stopped | Failed, and stopped after 19 classes of `acceptance`. `cluster start` gave a busy node only 1 s to name its release, and now gives 5. `PausedLeaderTest` waited 30 s in vain for its child to start; we blame the load, without proof. |
 | 8 | 12 to 100, nearly all its own | 8.3, 24.1, 32.0 | Failed, with [two tests that were rightly outdated](checks-of-0.17.0.md#the-tests). It ran alone, but on a machine that had become three times as slow. A first start had ended at once, on a type error in the web page. |
+| 9 | 2 to 147 | 4.8, stopped, stopped | Stopped after five classes of `acceptance` without a failure, to give the cores to other work. |
+| 10 | 70 to 330 | 7.0, stopped, stopped | Stopped for the same reason after 137 classes, without a failure. A first start had ended at once, on a type error in a script. |
+| 11 | 70 to 190 | 5.7, stopped, stopped at 24 | Failed, and stopped after 81 classes of `acceptance`. [Two tests](checks-of-0.17.0.md#the-tests) failed: one was outdated, and one gave its shards too little time. |
+
+The linters' warnings did not stop runs 10 and 11 either.
+
+## Where the processor's time goes
+
+The tests are bound by the processor: it is 2 to 4% idle while they run. In the first three minutes of run 9's tests, coordinators took 756 processor seconds, workers 401, binding processes 202, the modules' tests 560, and the tests of `acceptance` themselves 127.
+So most of it starts clusters. On that busy machine, a cluster of five nodes that ran three tiny pipelines cost this:
+
+| Nodes start | Processor seconds |
+|---|---|
+| Without the start-up cache, as in the tests | 58 and 72, without the binding processes |
+| With it, as for users | 60 and 64 without them, and 62 and 68 with them |
+| With it, but compiling nothing ahead; and with only the quick compiler, later | 57; 54, with them |
+
+**We had guessed that the cache would save much, and it saves nothing here,** since a node then compiles what it would have loaded. By a profile, a coordinator's rehearsal is about two fifths of its start. Leaving that out would save perhaps a sixth of CI, but the tests would no longer meet it, so it stays.
+
+The build with the linters is one chain on two cores, and took five to six minutes. Without them it takes a little over one, so they now work on a copy beside the tests.
 
 ## What is left
 
-- The time on an idle machine is not measured. By the classes' times it would be about 2.5 minutes for the build and 13 to 15 for the tests.
+- The target of 25 minutes is missed on this machine. Only fewer clusters would shorten it much.
 - Only the tests of `acceptance` have a limit, of 30 minutes each.
 - Classes start in the order of their names, so a long one can start last. Surefire's `balanced` order needs a file of times.
-- The tests start every JVM without its start-up cache, which users do have. Recording it first might save much of their processor time.

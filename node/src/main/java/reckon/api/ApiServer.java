@@ -84,7 +84,8 @@ public final class ApiServer implements AutoCloseable {
             server = HttpServer.create();
         }
         try {
-            server.bind(address.forListening(), 0);
+            // The usual backlog is 50, and all tenants may connect in the same moment.
+            server.bind(address.forListening(), MOST_CONNECTIONS);
         } catch (IOException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
