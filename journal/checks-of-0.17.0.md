@@ -14,16 +14,32 @@ From a bucket, [the full night](where-the-time-goes.md) and [the slow store](sto
 
 ## The tests
 
-[The runs of all tests](ci-side-by-side.md) found these tests outdated.
+[The runs of all tests](ci-side-by-side.md) had these failures.
 
 | Test | Cause |
 |---|---|
 | `HostileTextsTest` | It drew a project's name for each run, so the ledger refused nearly all. Once that was mended, it found that `PublishedRuns` gave a negative last turn in two ways. |
 | `SqlLimitsTest` | An expected failure had stopped failing, since the view's readers now scan it separately. With a third reader the limit still shows. |
 | `HeavyRunsTest` | A small run now passes a stuck task in the lane, before its worker starts again. We first made the test wait for that restart, which a second reader found weaker. Its next run is now too large for the lane, and its assertions are as before. |
+| `LargePlansTest` | This was a fault of the system. The look at the shelf had moved to a thread without the budget of planning, so a huge pipeline filled the coordinators' heaps. It is back on the planning thread, before the samples are awaited. |
+| `LateMachineTest`, `CostlyFaultsTest` | A small run passed in the lane, where they need it to wait for a slot. The first now has no lanes, as has one case of `HeavyRunsTest`, and the second has a run that is not small. |
 | `AuditTest` | Its sound shards gave each other two minutes, and one took 135 s at a load of 140. They now have twenty. |
 
 Most new tests of processes were not repeated ten times on two cores. [The independent check](independent-check-of-0.17.0.md) has its own entry.
+
+## Later figures
+
+These are of `ac73790d`, on the same kind of machine, with parts side by side on their own cores. All but the first are single runs. Rows were checked, those from the slow store only between the builds.
+
+| What | Result |
+|---|---|
+| The cached night of 1e8 events, medians of three turns | 3.09, 3.25 and 3.19 s against 2.68, 2.55 and 2.99 for 0.15.0. **That is 7 to 27% slower,** and we do not know why. |
+| 200 tenants, runs a minute on days 1, 6, 17, 20 and 30 | 388, 945, 1,038, 1,494 and 1,713. They stay above 1,200 only from day 19. No connection was reset on eleven new clusters. |
+| `spill.py`, seconds beside DuckDB's | `batches` 35.5 and 47.5, `dedup` 10.6 and 15.9, `number` 27.8 and 82.2, and **`group` 13.9 and 8.3.** `chain` took 44.1 and `join` 19.9, where DuckDB ran out of memory. |
+| TPC-H at scale 10, two passes | **16.4 and 20.9 s** against DuckDB's 10.9 and 9.5 |
+| Throttled against calm, first and second run | 8.59 and 7.66 s against 8.52 and 7.16 |
+| Unprepared from the slow store | 29.05 s, and 29.48 without reuse. curl took 25.24, and 0.15.0 32.78. |
+| Admitting 200,000 files | 23.7 s, and 7.8 once prepared |
 
 ## The scripts of known bugs
 

@@ -55,6 +55,7 @@ All were on 32 cores, and all but the last beside other builds, tests and cluste
 | 9 | 2 to 147 | 4.8, stopped, stopped | Stopped after five classes of `acceptance` without a failure, to give the cores to other work. |
 | 10 | 70 to 330 | 7.0, stopped, stopped | Stopped for the same reason after 137 classes, without a failure. A first start had ended at once, on a type error in a script. |
 | 11 | 70 to 190 | 5.7, stopped, stopped at 24 | Failed, and stopped after 81 classes of `acceptance`. [Two tests](checks-of-0.17.0.md#the-tests) failed: one was outdated, and one gave its shards too little time. |
+| 12 | 25 to 120, all its own | 0.9, 23.4, 31.1 | Failed, with [three tests](checks-of-0.17.0.md#the-tests), of which one found a real fault. The linters passed beside them, in 11.8 minutes. |
 
 The linters' warnings did not stop runs 10 and 11 either.
 

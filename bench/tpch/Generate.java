@@ -3,7 +3,7 @@ import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import reckon.sql.Databases;
+import reckon.sql.database.Databases;
 import reckon.sql.Sql;
 
 /** Writes the tables of TPC-H as Parquet, with DuckDB's defaults. Its arguments are a folder and the scale factor. */

@@ -66,7 +66,8 @@ class StandstillTest {
     /** The store throttles every task of the first run. From second 2,000 on, another fills the only slot for 500. */
     static Scenario deadStoreBesideALongTask() {
         var plan = new PlanBuilder();
-        plan.stage(1, 0.5);
+        // Too large for the lane, so that it waits for the slot.
+        plan.stage(1, 2.5);
         var other = new PlanBuilder();
         other.stage(1, 500);
         Scenario night = new Scenario(ClusterModel.of(1, 1, 1).withTasks(1, 0, 0), plan.build(), 1)

@@ -121,7 +121,9 @@ class HeavyRunsTest {
 
     @Test
     void plansOfWaitingRunsMayExceedTheWorkersHeap() throws IOException {
-        try (RunningCluster cluster = oneSlot("350m")) {
+        var withoutLanes = Map.of("RECKON_JAVA_OPTIONS", "-Dreckon.smallSeconds=-1");
+        try (RunningCluster cluster = RunningCluster.withEnvironment(
+                withoutLanes, folder, "--workers", 1, "--slots", 1, "--worker-memory", "350m")) {
             Client client = new LocalCluster(cluster.dir()).client(Duration.ofMinutes(2));
             BiConsumer<String, String> submit = (key, sql) -> client.post(
                     "/v1/runs",

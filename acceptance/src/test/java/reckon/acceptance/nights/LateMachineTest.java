@@ -202,7 +202,9 @@ class LateMachineTest {
     private void startWithABusyHolder(OwnDisks disks) throws IOException {
         Path busy = office.write("busy.parquet", "FROM range(1000000) t(i)", "ROW_GROUP_SIZE 1000000");
         Files.move(busy, disks.diskOf(HOLDER).resolve("busy.parquet"));
-        LocalCluster.start(cluster.folder(), SIZE, disks.enter(HOLDER));
+        String withoutLanes = "RECKON_JAVA_OPTIONS=\"$RECKON_JAVA_OPTIONS -Dreckon.smallSeconds=-1\" exec \"$@\"";
+        LocalCluster.start(
+                cluster.folder(), SIZE, Lists.join(List.of("sh", "-c", withoutLanes, "sh"), disks.enter(HOLDER)));
         DifferingCopiesTest.kill(cluster, LATE);
         var _ = admit("busy", BUSY, 1);
         Wait.until(

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -24,7 +23,6 @@ import reckon.input.site.InputSite;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
-import reckon.plan.PlanningThread;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -111,14 +109,12 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 catalog.check(read);
                 catalog.requireDeclared(pipeline, read, request.sql());
                 Pipeline checked = delivery.withComparedCopies(pipeline);
-                Future<Pipeline> shelved = options.enabled(Rule.REUSE)
-                        ? CompletableFuture.supplyAsync(() -> withStoredRows.apply(checked), PlanningThread::start)
-                        : CompletableFuture.completedFuture(checked);
+                // It rewrites the plan, so it stays on the thread that has the budget. Early samples are under way.
+                Pipeline shelved =
+                        options.enabled(Rule.REUSE) ? laps.time("shelf", () -> withStoredRows.apply(checked)) : checked;
                 try (SampledStatistics statistics =
                         laps.time("samples", () -> SampledStatistics.of(read, samples::of))) {
-                    Planning planning =
-                            new Planning(laps.time("shelf", () -> Parallel.await(shelved)), statistics, options);
-                    return laps.time("planning", () -> work.apply(planning));
+                    return laps.time("planning", () -> work.apply(new Planning(shelved, statistics, options)));
                 }
             } finally {
                 var _ = laps.time("copies", () -> Parallel.await(withoutCopies));

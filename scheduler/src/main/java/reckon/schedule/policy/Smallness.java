@@ -5,7 +5,8 @@ package reckon.schedule.policy;
  * estimate knows nothing of a costly expression, so what the run does can end that, and for good.
  */
 public final class Smallness {
-    private static final double MOST_ESTIMATED_SECONDS = 2;
+    /** Below zero, no run is small. That is for tests in which a worker with busy slots must do nothing else. */
+    private static final double MOST_ESTIMATED_SECONDS = Integer.getInteger("reckon.smallSeconds", 2);
 
     /** A task in the lane shares its core, and may be the first to load its code. */
     private static final long MOST_WORKED_MILLIS = 5_000;
