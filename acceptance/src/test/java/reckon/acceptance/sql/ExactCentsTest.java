@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
@@ -374,6 +373,11 @@ class ExactCentsTest {
             | gross, f, typeof(gross), typeof(f) FROM (SELECT round(COLUMNS(*) - COLUMNS(*) / 1.2, 2) FROM (SELECT gross, 1::FLOAT AS f FROM one)) | 0.01,0.17,DOUBLE,FLOAT
             | (COLUMNS(*) - COLUMNS(*) / 1.2)::DECIMAL(4, 2), round(coalesce(COLUMNS(*) - COLUMNS(*) / 1.2, 0), 2) FROM (SELECT gross, 1::FLOAT AS f FROM one) | 0.01,0.17,0.01,0.17
             | round(sum(COLUMNS(*) - COLUMNS(*) / 1.2), 2) FROM (SELECT gross, 1::FLOAT AS f, measured FROM one) | 0.01,0.17,0.17
+            | gross, f, typeof(gross), typeof(f) FROM (SELECT round(0.03 - COLUMNS(lambda name: name <> 'word') / 1.2, 2) FROM (SELECT gross, 1::FLOAT AS f, word FROM one)) | 0.01,-0.8,DOUBLE,FLOAT
+            | round(sum(0.03 - COLUMNS(c -> c LIKE 'fee%') / 1.2), 2), round(max(0.03 - COLUMNS(lambda c: c LIKE 'fee%') / 1.2), 2) FROM (SELECT gross AS "fee 'à' <1>", 1::FLOAT AS fee2, word FROM one) | 0.01,-0.8,0.01,-0.8
+            | round(min(0.03 - COLUMNS([c FOR c IN * IF c <> 'word']) / 1.2), 2), round(max(0.03 - COLUMNS(list_filter(* EXCLUDE (f), lambda c: c <> 'word')) / 1.2), 2) FROM (SELECT gross, 1::FLOAT AS f, word FROM one) | 0.01,-0.8,0.01
+            CREATE MACRO taxes(r) AS TABLE SELECT round(max(0.03 - COLUMNS(lambda c: c IN ('gross', 'rate')) / r), 2) FROM one; | * FROM taxes(1.2) | 0.01,-0.14
+            | count(*) FROM (SELECT gross, gross::FLOAT - 0.01 AS f FROM one) WHERE round(0.03 - COLUMNS(lambda c: true) / 1.2, 2) = 0.01 | 1
             | due, none FROM (FROM one PIVOT (round(sum(gross - gross / 1.2), 2) FOR word IN ('n/a' AS due, 'x' AS none) GROUP BY nought)) | 0.01,null
             | * FROM (PIVOT (SELECT *, range % 2 AS k FROM one, range(5)) ON k IN (0, 1) USING round(sum(gross / 1.2 - gross), 2), round(avg(gross) * 1.5 - 0.04, 2), round(avg(gross - gross / 1.2), 2), sum(gross - gross / 1.2)::DECIMAL(4, 2), round(sum(price / range)) GROUP BY nought) | 0,-0.02,0.01,0.01,0.02,Infinity,-0.01,0.01,0.01,0.01,83.0
             | round(sum(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross - gross / 1.2), 2), round(max(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross) * 1.5 - 0.04, 2) FROM one, range(3) | 0.01,0.01,0.01,0.01
@@ -389,18 +393,6 @@ class ExactCentsTest {
                     .as(output.toString())
                     .containsExactly(expected);
         }
-    }
-
-    @Test
-    void columnsThatALambdaChoosesAreExactBesideAFloat() {
-        String sql = """
-                CREATE TABLE result AS SELECT gross FROM (
-                    SELECT round(0.03 - COLUMNS(lambda name: name <> 'word') / 1.2, 2)
-                    FROM (SELECT gross, 1::FLOAT AS f, word FROM 'one/*.parquet'))""";
-        List<String> rows = RunningCluster.rows(
-                "FROM '" + engine.run(sql, InProcess.OPTIONS).output() + "/result/*.parquet'");
-        ExpectedToFail.because(
-                "it is computed in DOUBLEs", () -> assertThat(rows).containsExactly("0.01"));
     }
 
     @ParameterizedTest

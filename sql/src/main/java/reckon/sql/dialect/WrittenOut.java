@@ -18,9 +18,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A statement with its macros written out, and with the aliases of quotients written out where they are rounded. DuckDB
- * does the same as it binds, so it judges each edit: one that changes the plan is not made, as where a column has the
- * alias's name.
+ * A statement with its macros written out, and with the aliases of quotients and the columns that a lambda chooses written
+ * out where they are rounded. DuckDB does the same as it binds, so it judges each edit: one that changes the plan is not
+ * made, as where a column has the alias's name.
  */
 final class WrittenOut {
     /** The characters of all the texts that are made on trust. A wrong guess at an overload could go on for ever. */
@@ -46,6 +46,7 @@ final class WrittenOut {
         WrittenOut statement = new WrittenOut(query, macros);
         statement.atOnceOrInTurn(statement::writeOutMacros);
         statement.atOnceOrInTurn(statement::writeOutAliases);
+        statement.atOnceOrInTurn(statement::writeOutColumns);
         return statement.sql;
     }
 
@@ -169,6 +170,14 @@ final class WrittenOut {
                 && !(sql.at(index - 1).is(":") && sql.at(index - 2).is(":"))
                 && sql.callAt(index).isEmpty()
                 && (!sql.at(index + 1).is(":") || sql.at(index + 2).is(":"));
+    }
+
+    /** The last comes first, so that the others keep their places. */
+    private void writeOutColumns() {
+        BitSet rounded = ExactCalls.rounded(sql, 0, sql.size());
+        for (int index = rounded.length() - 1; index >= 0; index = rounded.previousSetBit(index - 1)) {
+            ChosenColumns.listAt(sql, index, query).ifPresent(list -> tries(List.of(list)));
+        }
     }
 
     private void writeOutAliases() {
