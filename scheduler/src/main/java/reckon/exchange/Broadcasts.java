@@ -160,7 +160,7 @@ final class Broadcasts {
             if (address.equals(run.self)) {
                 relay(block, errand);
             } else {
-                outbox.send(address, block, errand, () -> {});
+                outbox.send(address, block, errand, Haste.AHEAD, () -> {});
             }
         }
     }

@@ -49,7 +49,9 @@ final class Handovers {
             run.effects.send(copy.heir, done);
         } else if (!copy.equals(earlier)) {
             copies.put(order.attempt(), copy);
-            blocks.forEach(block -> outbox.send(copy.heir, block, PeerMessage.Errand.REPLICA, () -> {
+            Haste haste =
+                    blocks.stream().anyMatch(block -> run.edge(block.edge).choice()) ? Haste.AWAITED : Haste.SPARE;
+            blocks.forEach(block -> outbox.send(copy.heir, block, PeerMessage.Errand.REPLICA, haste, () -> {
                 if (--copy.undelivered == 0) {
                     run.effects.send(copy.heir, done);
                 }

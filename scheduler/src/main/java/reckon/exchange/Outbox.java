@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import reckon.exchange.SendQueue.Transfer;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.PeerMessage.Piece;
@@ -28,26 +29,15 @@ final class Outbox {
 
     private record Key(Block block, Errand errand) {}
 
-    private static final class Transfer {
-        final Key key;
-        Runnable onDelivery;
-        int nextPage;
-
-        Transfer(Key key, Runnable onDelivery) {
-            this.key = key;
-            this.onDelivery = onDelivery;
-        }
-    }
-
     /** @param completed the transfers whose last piece it has */
     private record Flight(long sequence, long bytes, List<Transfer> completed) {}
 
     private static final class Link {
         final String address;
-        /** Queued or under way, in the order of sending. */
+        /** Queued or under way. */
         final Map<Key, Transfer> transfers = new LinkedHashMap<>(4);
 
-        final Deque<Transfer> queue = new ArrayDeque<>(2);
+        final SendQueue queue = new SendQueue();
         final Deque<Flight> flights = new ArrayDeque<>(2);
         long flightBytes;
         boolean quiet;
@@ -68,6 +58,7 @@ final class Outbox {
     private final RunContext run;
     private final Map<String, Link> links = new LinkedHashMap<>();
     private final Deque<Link> turns = new ArrayDeque<>();
+    private long lastTurn;
     private long lastSequence;
     private long flightBytes;
     private long quietBytes;
@@ -79,18 +70,21 @@ final class Outbox {
     }
 
     /** Queues a block, unless it is on its way already. Nothing leaves before {@link #flush}. */
-    void send(String address, Block block, Errand errand, Runnable onDelivery) {
+    void send(String address, Block block, Errand errand, Haste haste, Runnable onDelivery) {
         Link link = links.computeIfAbsent(address, _ -> new Link(address, run.now()));
         var key = new Key(block, errand);
         Transfer known = link.transfers.get(key);
         if (known == null) {
-            var transfer = new Transfer(key, onDelivery);
+            List<Integer> readers = run.edge(block.edge).consumers();
+            int readingStage = readers.isEmpty() ? Integer.MAX_VALUE : readers.getFirst();
+            var transfer = new Transfer(block, errand, haste, readingStage, ++lastTurn, onDelivery);
             block.retain();
             link.transfers.put(key, transfer);
             link.queue.add(transfer);
             awaitTurn(link);
-        } else if (errand.equals(Errand.REPLICA)) {
-            known.onDelivery = onDelivery;
+        } else {
+            link.queue.hasten(known, haste);
+            known.onDelivery = errand.equals(Errand.REPLICA) ? onDelivery : known.onDelivery;
         }
     }
 
@@ -124,16 +118,17 @@ final class Outbox {
         List<Transfer> completed = new ArrayList<>(2);
         long bytes = 0;
         while (!link.queue.isEmpty() && bytes < MESSAGE_BYTES && pieces.size() < MESSAGE_PIECES) {
-            Transfer transfer = link.queue.element();
-            Block block = transfer.key.block();
+            Transfer transfer = link.queue.next();
+            Block block = transfer.block;
             int first = transfer.nextPage;
             while (transfer.nextPage < block.pages.size() && bytes < MESSAGE_BYTES) {
                 pages.add(block.pages.get(transfer.nextPage++));
                 bytes += pages.getLast().bytes();
             }
-            pieces.add(block.piece(transfer.key.errand(), first, transfer.nextPage - first));
+            pieces.add(block.piece(transfer.errand, first, transfer.nextPage - first));
             if (transfer.nextPage == block.pages.size()) {
-                completed.add(link.queue.remove());
+                completed.add(transfer);
+                link.queue.sent();
             }
         }
         link.streaming = !link.queue.isEmpty();
@@ -175,9 +170,9 @@ final class Outbox {
         addFlightBytes(link, -flight.bytes());
         link.storedMillis = run.now();
         for (Transfer transfer : flight.completed()) {
-            link.transfers.remove(transfer.key);
+            link.transfers.remove(new Key(transfer.block, transfer.errand));
             transfer.onDelivery.run();
-            transfer.key.block().release();
+            transfer.block.release();
         }
         if (link.transfers.isEmpty()) {
             drop(link.address);
@@ -202,9 +197,9 @@ final class Outbox {
         link.resumeMillis =
                 run.now() + Math.clamp(run.now() - link.storedMillis, BACK_OFF_MILLIS, LONGEST_BACK_OFF_MILLIS);
         for (Transfer transfer : List.copyOf(link.transfers.values())) {
-            if (transfer.key.block().isDamaged()) {
-                link.transfers.remove(transfer.key);
-                transfer.key.block().release();
+            if (transfer.block.isDamaged()) {
+                link.transfers.remove(new Key(transfer.block, transfer.errand));
+                transfer.block.release();
             } else {
                 transfer.nextPage = 0;
                 link.queue.add(transfer);

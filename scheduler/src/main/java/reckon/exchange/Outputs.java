@@ -55,7 +55,7 @@ final class Outputs {
             if (block == null || block.isDamaged()) {
                 absent.set(wanted.producers()[index]);
             } else {
-                routes.deliver(reader, block, byRelay, () -> {});
+                routes.answer(reader, block, byRelay, () -> {});
             }
         }
         return wanted.only(absent::get);

@@ -137,12 +137,12 @@ final class Pushes {
 
     private void deliver(Peer home, Block block, boolean byRelay, Runnable onArrival) {
         if (!run.avoided.contains(home.address()) && !home.equals(block.firstTaker)) {
-            routes.deliver(home.address(), block, byRelay, onArrival);
+            routes.push(home.address(), block, byRelay, onArrival);
         }
     }
 
     private void toCollector(Block block) {
         String collector = run.shape().collectorOf(block.edge).address();
-        routes.deliver(collector, block, routes.relaysPulls(collector), () -> {});
+        routes.push(collector, block, routes.relaysPulls(collector), () -> {});
     }
 }

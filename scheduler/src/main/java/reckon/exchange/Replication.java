@@ -114,7 +114,8 @@ final class Replication {
         copy.deliveredMillis = run.now();
         List<Block> blocks = backup.equals(run.self) ? List.of() : copy.output.durableBlocks(copy.result.stage());
         copy.undelivered = blocks.size();
-        blocks.forEach(block -> outbox.send(backup, block, Errand.REPLICA, () -> delivered(copy, backup)));
+        Haste haste = copy.isRepair ? Haste.SPARE : Haste.AWAITED;
+        blocks.forEach(block -> outbox.send(backup, block, Errand.REPLICA, haste, () -> delivered(copy, backup)));
         if (blocks.isEmpty()) {
             askToSeal(copy);
         }

@@ -53,17 +53,27 @@ final class Routes {
         return run.shape().topology() == Topology.GRID;
     }
 
+    /** For a reader that has not asked for the block. */
+    void push(String reader, Block block, boolean byRelay, Runnable onArrival) {
+        deliver(reader, block, byRelay, Haste.AHEAD, onArrival);
+    }
+
+    /** For one that has. */
+    void answer(String reader, Block block, boolean byRelay, Runnable onArrival) {
+        deliver(reader, block, byRelay, Haste.AWAITED, onArrival);
+    }
+
     /** @param onArrival runs only if the reader itself has acknowledged the block */
-    void deliver(String reader, Block block, boolean byRelay, Runnable onArrival) {
+    private void deliver(String reader, Block block, boolean byRelay, Haste haste, Runnable onArrival) {
         String hop = byRelay ? nextHop(reader) : reader;
         if (reader.equals(run.self)) {
             inbox.offer(block);
             onArrival.run();
         } else if (hop.equals(reader)) {
-            outbox.send(reader, block, Errand.INBOX, onArrival);
+            outbox.send(reader, block, Errand.INBOX, haste, onArrival);
         } else {
             var errand = new Errand(Purpose.ONWARD, run.grid().cellOf(reader).place());
-            outbox.send(hop, block, errand, block::cool);
+            outbox.send(hop, block, errand, haste, block::cool);
             if (!read.get(block.edge)) {
                 entrusted
                         .computeIfAbsent(block.edge, _ -> new LinkedHashMap<>())
@@ -97,7 +107,7 @@ final class Routes {
         }
         for (Entrusted each : doubtful) {
             if (!run.avoided.contains(each.reader()) && !each.block().isDamaged()) {
-                deliver(each.reader(), each.block(), true, () -> {});
+                push(each.reader(), each.block(), true, () -> {});
             }
             each.block().release();
         }

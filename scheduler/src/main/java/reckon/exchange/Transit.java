@@ -66,7 +66,7 @@ final class Transit {
             // A new leader's roster may be shorter.
             if (parcel.place() < roster.size()
                     && !run.avoided.contains(roster.get(parcel.place()).address())) {
-                routes.deliver(roster.get(parcel.place()).address(), parcel.block(), false, () -> {});
+                routes.push(roster.get(parcel.place()).address(), parcel.block(), false, () -> {});
             }
         }
         passedMillis = run.now();

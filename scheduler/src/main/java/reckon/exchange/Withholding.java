@@ -68,7 +68,7 @@ final class Withholding {
         for (Output output : byEdge.getOrDefault(call.edge(), List.of())) {
             Block block = output.get(call.edge(), call.partition());
             if (block != null && !block.isDamaged()) {
-                routes.deliver(call.from(), block, false, () -> {
+                routes.answer(call.from(), block, false, () -> {
                     if (output.forgetsOnceAt(call.from(), block, run.shape())) {
                         output.forget(block);
                     }
