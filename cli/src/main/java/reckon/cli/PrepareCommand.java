@@ -173,6 +173,7 @@ final class PrepareCommand implements Callable<Integer> {
         addCount(parts, readiness.path("pending_files"), "waiting for an idle worker");
         addCount(parts, readiness.path("arriving_files"), "still arriving");
         addCount(parts, readiness.path("large_files"), "no smaller when prepared");
+        addCount(parts, readiness.path("files_without_room"), "left to the run, since RECKON_WORK_GIB has no room");
         addCount(parts, readiness.path("failed_files"), "bad");
         addCount(parts, readiness.path("unreadable_files"), "more not readable yet");
         return String.join("; ", parts) + ".";

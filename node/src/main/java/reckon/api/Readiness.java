@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingFiles those that it had no time or no idle worker for
  * @param arrivingFiles those that were still changing
  * @param largeFiles those whose rows would save too little
+ * @param filesWithoutRoom those that are left to the run, since the others fill the bound on stored work
  * @param bytes the size of all files
  * @param preparedBytes the size of the prepared ones
  * @param storedBytes what their rows take
@@ -31,6 +32,7 @@ public record Readiness(
         int pendingFiles,
         int arrivingFiles,
         int largeFiles,
+        int filesWithoutRoom,
         int failedFiles,
         int unreadableFiles,
         long bytes,

@@ -106,6 +106,6 @@ record Wiring(
                         planner,
                         new Rationed<>(System::nanoTime, RunViews::isLarge)),
                 CatalogHost.start(majority, warehouse, warehouseAddress, publisher, term),
-                new Preparations(requests, planning.sites(), warehouseAddress));
+                new Preparations(requests, planning.sites(), warehouseAddress, keeping));
     }
 }

@@ -15,6 +15,14 @@ public record Keeping(Duration age, long mostBytes) {
                 number(environment, "RECKON_WORK_GIB", DEFAULT_GIBIBYTES) << 30);
     }
 
+    /**
+     * For the rows of one night. Beyond the bound its first rows would be deleted, and prepared again, without end. The rest is
+     * for indexes and for what runs store.
+     */
+    public long mostPreparedBytes() {
+        return mostBytes / 10 * 9;
+    }
+
     private static long number(Map<String, String> environment, String name, int otherwise) {
         String text = environment.getOrDefault(name, String.valueOf(otherwise));
         if (!text.matches("[0-9]{1,7}")) {

@@ -41,24 +41,34 @@ final class Dealing {
 
     private final SourceFiles files;
     private final List<Slot> slots;
+    private final long roomBytes;
     private final BooleanSupplier isOver;
     private final Deque<Integer> waiting;
     private long waitingBytes;
     private int underWay;
+
+    /** Of the files. Their rows will take no more. */
+    private long underWayBytes;
+
     private int quitters;
     private @Nullable ReckonException failure;
 
-    private Dealing(SourceFiles files, List<Slot> slots, BooleanSupplier isOver) {
+    private Dealing(SourceFiles files, List<Slot> slots, long roomBytes, BooleanSupplier isOver) {
         this.files = files;
         this.slots = slots;
+        this.roomBytes = roomBytes;
         this.isOver = isOver;
         waiting = new ArrayDeque<>(files.filesIn(SourceFiles.State.PENDING));
         waitingBytes = waiting.stream().mapToLong(this::bytesOf).sum();
     }
 
-    /** Blocks until no file is pending, the time is over or no slot is left. It fails if every slot has. */
-    static void deal(SourceFiles files, List<Slot> slots, BooleanSupplier isOver) {
-        new Dealing(files, slots, isOver).deal();
+    /**
+     * Blocks until no file is pending, the time is over or no slot is left. It fails if every slot has.
+     *
+     * @param roomBytes for all stored rows of the source, which exceed it by those of one file at most
+     */
+    static void deal(SourceFiles files, List<Slot> slots, long roomBytes, BooleanSupplier isOver) {
+        new Dealing(files, slots, roomBytes, isOver).deal();
     }
 
     private void deal() {
@@ -68,7 +78,9 @@ final class Dealing {
         }
         Lists.map(serving, Parallel::await);
         if (files.isHopeless()) {
-            files.giveUp();
+            files.giveUp(SourceFiles.State.UNTRIED);
+        } else if (files.storedBytes() >= roomBytes) {
+            files.giveUp(SourceFiles.State.WITHOUT_ROOM);
         }
         if (failure != null && quitters == slots.size()) {
             throw failure;
@@ -90,7 +102,7 @@ final class Dealing {
             } catch (ReckonException e) {
                 return quit(e);
             } finally {
-                giveBack(left);
+                giveBack(batch, left);
             }
             if (!left.isEmpty()) {
                 LockSupport.parkNanos(WHILE_BUSY.toNanos());
@@ -102,28 +114,34 @@ final class Dealing {
     /** Empty at the end. While others are at work, they may still give something back, or find files that shrink. */
     private synchronized List<Integer> take() {
         try {
-            while ((waiting.isEmpty() || files.isHopeless()) && underWay > 0) {
+            while (!hasNext() && underWay > 0) {
                 wait();
             }
         } catch (InterruptedException e) {
             throw Parallel.interrupted(e);
         }
-        if (waiting.isEmpty() || isOver.getAsBoolean() || files.isHopeless()) {
+        if (!hasNext() || isOver.getAsBoolean()) {
             return List.of();
         }
         long bytes = Math.clamp(waitingBytes / slots.size(), LEAST_BYTES, MOST_BYTES);
         List<Integer> batch = new ArrayList<>();
-        while (!waiting.isEmpty() && bytes > 0 && batch.size() < MOST_FILES) {
+        do {
             batch.add(waiting.removeFirst());
             bytes -= bytesOf(batch.getLast());
             waitingBytes -= bytesOf(batch.getLast());
-        }
+            underWayBytes += bytesOf(batch.getLast());
+        } while (hasNext() && bytes > 0 && batch.size() < MOST_FILES);
         underWay++;
         // A close reads a bundle in the order of the paths.
         return batch.stream().sorted().toList();
     }
 
-    private synchronized void giveBack(NavigableSet<Integer> left) {
+    private boolean hasNext() {
+        return !waiting.isEmpty() && !files.isHopeless() && files.storedBytes() + underWayBytes < roomBytes;
+    }
+
+    private synchronized void giveBack(List<Integer> batch, NavigableSet<Integer> left) {
+        underWayBytes -= batch.stream().mapToLong(this::bytesOf).sum();
         for (int file : left.reversed()) {
             waiting.addFirst(file);
             waitingBytes += bytesOf(file);

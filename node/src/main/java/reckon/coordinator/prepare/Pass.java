@@ -61,6 +61,10 @@ final class Pass {
         return List.copyOf(preparable);
     }
 
+    long storedBytes() {
+        return preparable.stream().mapToLong(SourceFiles::storedBytes).sum();
+    }
+
     Readiness readiness(@Nullable String waitingFor) {
         Map<String, Counted> files = new HashMap<>();
         List<Readiness.Source> sources = new ArrayList<>();
@@ -95,11 +99,12 @@ final class Pass {
                 count(files, State.PENDING),
                 count(files, State.ARRIVING),
                 count(files, State.LARGE) + count(files, State.UNTRIED),
+                count(files, State.WITHOUT_ROOM),
                 count(files, State.FAILED),
                 unreadable.size(),
                 bytesOf(files.values().stream()),
                 bytesOf(files.values().stream().filter(file -> file.state().isPrepared())),
-                preparable.stream().mapToLong(SourceFiles::storedBytes).sum(),
+                storedBytes(),
                 preparable.stream().mapToLong(SourceFiles::fetchedBytes).sum(),
                 Lists.join(sources, others),
                 problems.stream().distinct().limit(MOST_NAMED).toList(),

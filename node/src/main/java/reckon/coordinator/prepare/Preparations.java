@@ -39,6 +39,7 @@ import reckon.protocol.WorkerInfo;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
 import reckon.task.Preparation;
+import reckon.work.Keeping;
 import reckon.work.Scope;
 import reckon.work.Shelf;
 
@@ -61,16 +62,18 @@ public final class Preparations {
     private final RequestPlanner requests;
     private final RemoteSites sites;
     private final String warehouse;
+    private final Keeping keeping;
 
     /** One pass can use every slot, and a second of the same night would read the same files. */
     private final Lock turn = new ReentrantLock(true);
 
     private final SequencedMap<Night, Latest> latest = new LinkedHashMap<>();
 
-    public Preparations(RequestPlanner requests, RemoteSites sites, String warehouse) {
+    public Preparations(RequestPlanner requests, RemoteSites sites, String warehouse, Keeping keeping) {
         this.requests = requests;
         this.sites = sites;
         this.warehouse = warehouse;
+        this.keeping = keeping;
     }
 
     /** Of the nights that this leader has prepared last, the oldest first. */
@@ -141,7 +144,10 @@ public final class Preparations {
         long endNanos = System.nanoTime() + LONGEST_PASS.toNanos();
         BooleanSupplier isOver =
                 () -> System.nanoTime() - endNanos > 0 || requests.publisher().isClosed();
-        pass.preparable().forEach(files -> Dealing.deal(files, slotsFor(request, checksums), isOver));
+        for (SourceFiles files : pass.preparable()) {
+            long othersBytes = pass.storedBytes() - files.storedBytes();
+            Dealing.deal(files, slotsFor(request, checksums), keeping.mostPreparedBytes() - othersBytes, isOver);
+        }
     }
 
     /** The first slot of each worker, then the second, so that a few batches are spread over the machines. */

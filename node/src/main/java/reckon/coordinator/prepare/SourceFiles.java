@@ -19,6 +19,8 @@ final class SourceFiles {
         LARGE,
         /** Taken to be large. A later pass judges that anew. */
         UNTRIED,
+        /** The rows of the others fill the bound on stored work. */
+        WITHOUT_ROOM,
         ARRIVING,
         PENDING,
         FAILED;
@@ -79,8 +81,8 @@ final class SourceFiles {
         return largeBytes >= tellingBytes && preparedBytes <= largeBytes / 10;
     }
 
-    synchronized void giveUp() {
-        states.replaceAll(state -> state == State.PENDING ? State.UNTRIED : state);
+    synchronized void giveUp(State why) {
+        states.replaceAll(state -> state == State.PENDING ? why : state);
     }
 
     private void count(int file) {

@@ -3,6 +3,7 @@ package reckon.coordinator.prepare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,12 +25,14 @@ import reckon.work.Shelf;
 
 class DealingTest {
     private static final int FILES = 200;
+    private static final long FILE_BYTES = 20_000_000;
+    private static final long ANY_BYTES = Long.MAX_VALUE;
 
     private final Source source = new Source(
             new SourceSpec.Files(Format.PARQUET, List.of("*"), new TreeMap<>()),
             List.of(),
             IntStream.range(0, FILES)
-                    .mapToObj(file -> new Source.PinnedFile("f" + file, 20_000_000, "", 1000, 1, List.of()))
+                    .mapToObj(file -> new Source.PinnedFile("f" + file, FILE_BYTES, "", 1000, 1, List.of()))
                     .toList(),
             new Pinning.Delivered(
                     new Pinning.Index(
@@ -49,6 +52,7 @@ class DealingTest {
                         _ -> Optional.of(List.of()),
                         batch -> store(batch, 1),
                         batch -> store(batch, FILES)),
+                ANY_BYTES,
                 () -> false);
         assertThat(read).containsExactlyInAnyOrderElementsOf(source.files());
         assertThat(files.states()).containsOnly(State.STORED);
@@ -63,6 +67,7 @@ class DealingTest {
                     isOver.set(true);
                     return store(batch, 3);
                 }),
+                ANY_BYTES,
                 isOver::get);
         assertThat(files.filesIn(State.STORED)).containsExactly(0, 1, 2);
         assertThat(files.filesIn(State.PENDING)).hasSize(FILES - 3);
@@ -70,14 +75,23 @@ class DealingTest {
 
     @Test
     void aSourceThatDoesNotShrinkIsNotReadToItsEnd() {
-        Dealing.deal(files, List.of(batch -> answer(batch, FILES, Preparation.State.TOO_LARGE)), () -> false);
+        Dealing.deal(
+                files, List.of(batch -> answer(batch, FILES, Preparation.State.TOO_LARGE)), ANY_BYTES, () -> false);
         assertThat(read).hasSizeLessThan(FILES / 3);
         assertThat(files.states()).containsOnly(State.LARGE, State.UNTRIED);
     }
 
     @Test
+    void aNightThatOutgrowsItsRoomIsPreparedUpToItAndNothingStaysPending() {
+        Dealing.Slot slot = batch -> store(batch, FILES);
+        Dealing.deal(files, Collections.nCopies(8, slot), 30 * FILE_BYTES, () -> false);
+        assertThat(read).hasSize(60);
+        assertThat(files.filesIn(State.WITHOUT_ROOM)).hasSize(FILES - 60);
+    }
+
+    @Test
     void aFailureOfEveryWorkerIsThePasses() {
-        assertThatThrownBy(() -> Dealing.deal(files, List.of(_ -> refuse(), _ -> refuse()), () -> false))
+        assertThatThrownBy(() -> Dealing.deal(files, List.of(_ -> refuse(), _ -> refuse()), ANY_BYTES, () -> false))
                 .hasMessage("the shelf is full");
     }
 
@@ -89,7 +103,8 @@ class DealingTest {
         List<Integer> done =
                 IntStream.range(0, Math.min(most, batch.files().size())).boxed().toList();
         read.addAll(Lists.map(done, batch.files()::get));
-        return Optional.of(Lists.map(done, file -> new Preparation.Outcome(file, state, 1, 1, 1, "", null, null)));
+        return Optional.of(
+                Lists.map(done, file -> new Preparation.Outcome(file, state, 1, FILE_BYTES / 2, 1, "", null, null)));
     }
 
     private static Optional<List<Preparation.Outcome>> refuse() {
