@@ -39,21 +39,29 @@ class Case:
     job: str
     lines: tuple[str, ...]
     checksums: bool = False
+    reuses: bool = True
 
     def prepares(self) -> bool:
         return self.lines[0].startswith("prepare")
 
+    def needs_stored_work(self) -> bool:
+        return self.prepares() or not self.reuses
+
 
 CASES = [
+    Case("run", "settlement", ("unprepared",)),
+    Case("plain-run", "settlement", ("without reuse",), reuses=False),
     Case("runs", "settlement", ("unprepared", "second run")),
     Case("close", "settlement", ("prepare", "close")),
     Case("listed-run", "settlement", ("unprepared, checksums",), checksums=True),
     Case("listed-close", "settlement", ("prepare, checksums", "close, checksums"), checksums=True),
+    Case("many-run", "many-nights", ("unprepared",)),
     Case("many-runs", "many-nights", ("unprepared", "second run")),
     Case("many-close", "many-nights", ("prepare", "close")),
     Case("hard-run", "hard", ("unprepared",)),
     Case("hard-close", "hard", ("prepare", "close")),
     Case("all-run", "drops-nothing", ("unprepared",)),
+    Case("all-plain-run", "drops-nothing", ("without reuse",), reuses=False),
     Case("all-close", "drops-nothing", ("prepare", "close")),
 ]
 
@@ -83,6 +91,7 @@ def measure(options: argparse.Namespace, reckon: Path, case: Case, job: Path) ->
     words += ["--warehouse", f"s3://{warehouse}/warehouse", "--label", f"{reckon} {case.name}"]
     words += ["--close", options.seed] if case.prepares() else ["--keep-work", "--correct"]
     words += ["--checksums"] if case.checksums else []
+    words += [] if case.reuses else ["--without", "reuse"]
     words += [f"s3://direct/{options.night}={job}"] * (len(case.lines) - case.prepares())
     printed = call(sys.executable, HERE / "drive.py", *words)
     print(printed, end="", flush=True)
@@ -128,7 +137,7 @@ def main() -> None:
             job.write_text(sql_of(case.job))
             if options.reference:
                 digests[case.job].add(expected(options.reckon[0], folder / options.night, job))
-            for reckon in preparing if case.prepares() else options.reckon:
+            for reckon in preparing if case.needs_stored_work() else options.reckon:
                 for name, line in zip(case.lines, measure(options, reckon, case, job), strict=True):
                     found[case.job, name, reckon].append(line)
                     digests[case.job] |= {line["digest"]} if "digest" in line else set()

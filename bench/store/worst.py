@@ -17,30 +17,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
-from urllib.request import Request, urlopen
 
 import drive
-import pyarrow.fs
 
 REPLACED_AFTER_SECONDS = 60
 Fault = tuple[float, str, signal.Signals]
 
 
-def stored_work(options: argparse.Namespace) -> set[str]:
-    work = pyarrow.fs.FileSelector(options.warehouse.removeprefix("s3://") + ".work", True, True)
-    return {file.path for file in drive.minio().get_file_info(work) if file.is_file}
-
-
 def pid_of(options: argparse.Namespace, node: str) -> int:
     return int((options.cluster / "pids" / node).read_text())
-
-
-def leader_of(options: argparse.Namespace) -> dict[str, str]:
-    status = json.loads(
-        drive.call(options.reckon, "status", "--cluster", options.cluster, "--json")
-    )
-    return next(node for node in status["nodes"] if node["leader"])
 
 
 def end(pids: list[int]) -> None:
@@ -68,24 +53,22 @@ def schedule(workers: list[str], leader: str, seconds: float, seed: int) -> list
 def close(options: argparse.Namespace, key: str, night: list[str], calm: float, seed: int) -> float:
     """It is a calm one if `calm`, the seconds of such a one, is 0."""
     drive.start_cluster(options)
-    cluster = ["--cluster", options.cluster]
-    leader = leader_of(options)["id"]
+    leader = drive.leader_of(options)["id"]
     workers = sorted(file.name for file in (options.cluster / "pids").glob("worker-*"))
     give_cores(options, workers, int(options.shape.split("x")[1]))
     faults = schedule(workers, leader, calm, seed) if calm else []
-    words = [*night, "--set", "day=2027-01-04", "--again", "--allow-duplicates", "--json"]
     silent = [pid_of(options, node) for _, node, how in faults if how == signal.SIGSTOP]
     try:
         with ThreadPoolExecutor() as pool:
             start = time.time()
-            client = pool.submit(drive.call, options.reckon, "run", "--key", key, *cluster, *words)
+            client = pool.submit(drive.run_night, options, key, *night)
             for due, node, how in faults:
                 if wait([client], max(0, start + due - time.time())).not_done:
                     os.kill(pid_of(options, node), how)
             if wait([client], REPLACED_AFTER_SECONDS).not_done and faults:
                 end(silent)
                 drive.start_cluster(options)
-            run: dict[str, Any] = json.loads(client.result())
+            run = client.result()
             wall = time.time() - start
     finally:
         end(silent)
@@ -103,11 +86,7 @@ def close(options: argparse.Namespace, key: str, night: list[str], calm: float, 
         "digest": drive.digest(run["output"], options.cluster),
     }
     print(json.dumps(line), flush=True)
-    token = {
-        "Authorization": "Bearer " + (options.cluster / "credentials/token").read_text().strip()
-    }
-    detail = Request(f"http://{leader_of(options)['address']}/v1/runs/{key}/detail", None, token)
-    (options.cluster / f"logs/detail-{key}.json").write_bytes(urlopen(detail).read())
+    drive.kept_detail(options, key)
     return wall
 
 
@@ -128,14 +107,14 @@ def main() -> None:
     try:
         given = drive.prepare(options, drive.start_cluster(options), options.input)
         place, _, job = given.partition("=")
-        prepared = stored_work(options)
+        prepared = drive.stored_work(options)
         for seed in options.seeds:
             seconds = 0.0
             drive.start_cluster(options)
             for kind in ("calm", "worst"):
                 end([pid for pid, role in drive.nodes(options.cluster).items() if role == "worker"])
                 time.sleep(options.idle if kind == "calm" else 1)
-                for path in stored_work(options) - prepared:
+                for path in drive.stored_work(options) - prepared:
                     drive.minio().delete_file(path)
                 seconds = close(options, f"{kind}-{seed}", [job, "--input", place], seconds, seed)
     finally:
