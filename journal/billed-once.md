@@ -5,7 +5,7 @@
 Up to 0.8.0 the ledger judged from [samples](same-night.md) whether a night resembled an earlier one. Each fix added a case, and
 the known issues still listed eleven ways to bill twice or not at all, and three ways to refuse a sound night. That list could not
 end, since two nights can look alike and differ only in what the user means. So a pipeline now declares a unique index, and
-[the rules](../docs/billing-once.md) are checked exactly. The commit that removed the guessing deleted 6,781 lines of main code, and
+[the rules](../docs/pipelines.md#billing-once) are checked exactly. The commit that removed the guessing deleted 6,781 lines of main code, and
 added 1,002.
 
 The options below were weighed by reasoning, and only the chosen ones were built, unless a figure is given.

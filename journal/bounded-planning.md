@@ -55,3 +55,43 @@ a join and a dedup in turn.
 
 Cutting stages is still quadratic or worse. With 1,990 views forced onto several tasks, eight of ten chains were planned in 12 to 38 s, and those of
 windows and of unions not in 50 s. Unions were then mended in part: 900 take 20 s.
+
+## The limits in 0.17.0
+
+| What | At most |
+|---|---|
+| Characters in the file | 1,000,000 |
+| Statements | 2,000 |
+| CTEs in a statement | 1,000 |
+| Grouping sets in a GROUP BY | 1,024 |
+| Nested brackets | 100 |
+| Depth of an expression, such as the terms of `a + b + ...` | 200 |
+| Nested operators in a statement, such as joins, filters and projections | 200 |
+| Time to bind a statement, or to compute a path or an option of `read_parquet` or `read_csv` | 30 s |
+| A statement with its macros and aliases written out | About 100,000 terms |
+| Memory to bind a statement, in a process beside the coordinator's | 3 GiB, and 4 KiB for each character of the file; twice that for all statements (on Linux) |
+| Processor time of that process for a statement | 30 s, and 1 s for each 1,000 characters of the file |
+| The bound pipeline | 128 MiB, and 100 bytes for each character |
+| Operators in the pipeline, of which a statement or a grouping set takes about five | 50,000 |
+| Operators in its plan, where those after a `UNION ALL` or grouping sets can be copied for each branch | 100,000, with 4,000,000 columns and terms |
+| Processor time of the leader to plan it | 5 minutes |
+| The leader's memory, for all pipelines that it plans at once | Two thirds of its heap of 4 GiB |
+| Partitions of a table in one run | 2,000 |
+| Series | 100,000 outside projects and 10,000 in each project, each with a name of up to 200 bytes |
+
+Lists of `AND`, `OR`, `IN`, `WHEN`, `UNION ALL` and CTEs do not count as nesting.
+`explain` also makes the naive plan, which can be the larger one. `reckon reference` refuses a pipeline that a run refuses for the time or memory of binding.
+
+Groups and partitions that do not fit are sorted on disk. Some things must still fit in one slot's memory. If one does not, the run fails with an error that names the call:
+
+- One value of a `list` or `string_agg`, which can have some tens of megabytes on a worker of 2 GiB.
+- One frame of a sliding `count(DISTINCT)`, or of an aggregate with an `ORDER BY` of its own.
+- One group of an `entropy`, or of a quantile that is `DISTINCT`, descending, of intervals or nested values, or a `quantile_cont` of anything but integers and DOUBLE. That is a few million rows on a worker of 1 GiB.
+- One partition of a `histogram`, `entropy`, `max(x, 3)` or another `DISTINCT` call over frames.
+
+A window goes through each row's frame anew for an aggregate with an `ORDER BY` of its own, for `DISTINCT` with `EXCLUDE`, for `DISTINCT` lists,
+statistics and sums of DOUBLE over a sliding frame, and for a `mode` with `EXCLUDE`, or of DOUBLE over a `RANGE`. Frames of over some 10,000 rows then take minutes or hours.
+A window with `entropy` or an estimate such as `approx_top_k` takes a query for each partition, which costs some milliseconds.
+
+`(a, (b, c)) IN (subquery)`, with a row inside the row, compares each row that has a NULL with all of the other side's, if it
+stands under `NOT` or `OR` or in a select list. With many NULLs on large inputs, write `(a, b, c)`.

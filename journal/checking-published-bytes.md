@@ -61,3 +61,17 @@ Pages of 90 or 200 files in place of 400 listed no faster on one MinIO with four
 ## What is left
 
 A cluster that publishes more than its workers read in a tenth of their time falls behind, and `status` does not show the age of the oldest check.
+
+## What is checked in 0.17.0
+
+A scan checks the footer of each published file, and each page that it reads. Tables with a nested, `UUID`, `JSON`, `INTERVAL`, time-of-day, `HUGEINT` or
+wide unsigned column, or timestamps in another unit than microseconds, have no checksums in their pages, so each scan reads those files whole. So it does with all files of releases before 0.12.0. A file of 0.1.0 gets its checksum at the upgrade, so earlier damage to it cannot be seen.
+
+While the cluster is idle, the workers read every byte of each new run and its claims, and again every 30 days
+(`-Dreckon.checkInterval=P30D`). After five busy minutes (`-Dreckon.checkPatience=PT5M`) they read beside the runs, for a tenth of the time. A damaged run becomes `missing`, and damaged claims give a warning in `status`.
+
+`output`, and a repeat of a published key, first have the workers read every byte of the run's tables. The leader reads them itself if no worker can, and confirms any damage that they report.
+
+Manifests, markers and logbook entries have checksums too, unless a release before 0.12.0 wrote them. A run whose manifest is damaged becomes `missing`.
+A manifest must have the ledger's key and numbers, and files of exactly its run's tables. A recovery stops if one differs from its entry in the logbook.
+If that manifest is moved away, the recovery takes the run's numbers and claims from the entry, and the run is `missing` until it is restored.

@@ -123,3 +123,112 @@ A depot's file was saved in 76 ways and run on a cluster, with declared and with
 clean rows, and 24 and 26 an error. The others had different content, and gave it. Excel's line `sep=,` was refused, and is now passed.
 Reading the new code found two silent faults that no generated file had: very many blank lines hid the records below them, and under
 `names` an error page with a comma was an empty file.
+
+## The rules in 0.17.0
+
+Each file is read by its own first lines. These need no option: commas, semicolons, tabs or bars; LF, CRLF or CR; gzip
+or zstd (with a window of up to 128 MiB); UTF-8, or UTF-16 with a byte-order mark. Name any other `encoding`, such as `'windows-1252'`. A mark overrules it,
+and UTF-8 without one is then refused, even in one field.
+
+1. **A file is data.** An empty depot sends its whole header. These are errors: zero bytes, half a header, a header with
+   none of the source's columns, a page of HTML, and anything after compressed data that is not more of it.
+2. **The first line is the header** if it has a declared name or, without `columns`, if it has no number or date.
+   Otherwise it is a record, and the columns go by position. If it could be either, as `id,2026` above amounts or `S1` above `S2`,
+   the run asks for `header`. So does a pipeline that bills if words stand above words, as `Acme,Kiel` above `Beta,Ulm`, and its SQL names none of them.
+3. **A title is passed** if it has one field and the header below has a declared name. Without declared names, a blank line
+   must follow it, or it must have no delimiters and head a table with numbers. Pass any other lines with `skip`.
+4. **A record has exactly its header's fields.** `null_padding = true` forgives missing ones. A blank line, or one of
+   delimiters alone, is no record. A second header is an error. Of two undeclared columns `note`, the second is `note_1`, and reading only the first is refused.
+5. **The quote is `"`**, and is doubled inside quotes, unless `quote` or `escape` say otherwise. Spaces belong to a text,
+   unless the header has them around its names too. A backslash is text, so Spark's files need `escape = '\'`;
+   a quoted field in which every backslash and quote is escaped so is refused without it. `escape = '"'` says that they are text.
+6. **What a report plainly adds is refused** even if its values fit: a sum such as `Total,,30`, a line of dashes or units, a closing
+   line such as `End of report,,`, and what may be another table's header: words in the header's style below a blank line. A filter right after `read_csv` can drop such a line, and
+   `only_records = true` turns these checks off, for a record that resembles one or a pipeline that drops them later.
+
+### Values
+
+A value converts only if the whole text is that value, and the type holds all of it. An empty field is NULL, unless
+`nullstr` names other texts for that.
+
+| Type | Fits | Does not fit |
+|---|---|---|
+| integers, `DECIMAL(9,2)` | `17`, `17.0`; `1.250,00` with `thousands = '.'` and `decimal_separator = ','` | `1.255`, `1.23457E+17`, `(45.10)`; `12.50` with those options |
+| `DOUBLE` | `0.1`, `1e-05`, `1.25E7` | `12345678901234567.89` |
+| `DATE` | `2027-01-04`, `2027/1/4`, `04.01.2027` | `04.01.27`, `2027-01-04 10:00` |
+| `TIMESTAMP` | a date and `15:15`, `03:15:00 PM` or `15:15:00Z` | `+02`, a zone's name, nanoseconds |
+| `TIMESTAMPTZ` | also `+02`, `UTC+02:00`, `Europe/Berlin` | `EST` and other short names |
+| lists, maps, structs | as DuckDB writes them | any other spelling of an element |
+
+`01/02/2027` needs `dateformat` or `timestampformat`, unless valid dates with a day above 12 in the file's first 32 KiB show one order.
+A date in the other order then fails the run. If only one of the two options is given, no spelling that contradicts it fits.
+
+`1.250` may be a thousand and more, so a type with fewer than three decimals takes it only with `decimal_separator` or `thousands`.
+Other types take it beside commas. In a file with another delimiter, or with `"3,50"`, they need that option too, unless the first 32 KiB show the point:
+the column has a number such as `0.5`, or it has three decimals throughout and either a type that expects them or amounts such as `19.99` beside it.
+A number that is in doubt fails the run even with `store_rejects`.
+Under `thousands = '.'` a file with commas needs `delim` for it, and so does `1,250` under `thousands = ','` with semicolons.
+A format with `%z` converts a `TIMESTAMP` to UTC. A `Z` or `UTC` in a format is the zone of a `TIMESTAMPTZ`.
+In a column that was detected as `TIMESTAMP`, a value with a zone is converted to the run's.
+
+Every declared column is checked, read or not, and so is the first, where a line of totals has its label. In a row that a
+filter drops, the declared columns other than texts are still checked, unless it is plainly no record, as a total, a trailer or a line of units is.
+
+### Undeclared types
+
+These are guessed from the start of eight files, and one of each other header. A later value that does not fit fails the run, and so does a number
+in a column that was empty there. A pipeline *bills* if it draws numbers or has a unique index. Only the columns and folder keys that it reads count, whatever it does with them.
+
+| An undeclared column of | In a pipeline that bills | In any other |
+|---|---|---|
+| integers, ISO dates and times, `true` and `false` | that type | that type |
+| words, or codes such as `007`, `+4930` and `SW1A` | text | text |
+| fractions | refused | `DOUBLE`, or a `DECIMAL` for more digits. Two spellings in one file, such as the tariffs `1.1` and `1.10` or the bays `1E2` and `100`, are text. |
+| dates in other spellings, unless a given format reads them | refused | a date if it fits, or else text |
+| flags such as `t`, `Y` or `yes`, or amounts such as `$5` and `5 kg` | refused | text |
+| numbers that would be text because of `n/a`, `12,50`, `1e3` or `0x10` | refused | refused |
+
+DuckDB would make a date of `12/31/26` and a truth value of `yes`. Here both are text, which sorts and compares as text, so declare them in a report too.
+
+The refusal ends with the options to paste into `read_csv`. Use `VARCHAR` where text is meant.
+
+```text
+types = {'amount': 'DECIMAL(18,2)', 'paid': 'BOOLEAN', 'day': 'DATE'}, dateformat = '%m/%d/%y'
+```
+
+Codes are integers on a night when none has a leading zero, so declare them as `VARCHAR`. While a pipeline reads a file with a guessed integer,
+a text such as `012` or `+49` fails the run where it would become a `BIGINT` without a cast, as in a join.
+
+The repeat of a key and `index adopt` ask for no declaration that their run did not have.
+
+### Bad rows
+
+With `store_rejects = true`, every row and column is checked. An undeclared column is text if its start has codes such as `SW1A 1AA`.
+Bad rows are left out, and published with the run:
+
+| Column of `reject_errors` | Holds |
+|---|---|
+| `file`, `line` | Where the record starts |
+| `column` | The first one at fault, or NULL if the record's shape is |
+| `text` | The whole record |
+| `cause` | What the error would have said |
+
+More than `run --max-rejects N` of them, 10 by default, fail the run. So does a file that is no data, a header with other columns or in another order, a bad row
+that takes in several lines which look like records, and a broken quote that closes below such a line. Statements after the
+last such `read_csv` may read `reject_errors`. The files are read twice, each by one task.
+
+**A value that may only be spelt in another way fails the run,** until an option says how its column is written. It then fits, or is a reject.
+
+| Value | Option that settles it |
+|---|---|
+| Any real day, such as `01/04/27`, `20270104`, `4 Jan 2027`, `04JAN27:10:15:00`, or one with a time or zone that its type lacks | `dateformat` or `timestampformat`. For ISO dates alone, give `'%Y-%m-%d'` or `'%Y-%m-%d %H:%M:%S'`. |
+| `12,50`, `1,250.00` or `1 250` | `decimal_separator` and `thousands`. For plain numbers alone, give `'.'` and `''`. |
+| A number that the detected type does not hold, such as `12.5` below integers | `types` or `columns` |
+
+A word, an impossible date in digits such as `2027-02-30`, and a number with other signs, such as `$5` or `(45.10)`, are always rejects. No option reads them.
+
+### Other options
+
+As in DuckDB: `delim`, `names`, `comment`, `all_varchar`, `auto_detect`, `auto_type_candidates`, `normalize_names`,
+`force_not_null`, `allow_quoted_nulls`, `max_line_size`, and `sample_size` (within a file's first 8 MiB). A comment may start within
+a line, and `skip` does not count comments. A UTF-8 file is cut into pieces of 32 MiB, unless it is compressed or `comment` or `escape` is given.

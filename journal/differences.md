@@ -50,3 +50,11 @@ On the small night, with the machine busier than before, `show` then took 0.24 t
 - Admitting a comparison takes 0.7 s, of which 0.3 s is binding. It could skip its samples, since the manifests have the counts.
 - Rows are not paired by a key, so a change shows as one removed and one added row. They stand together only if the changed column comes late.
 - A trial that expires while it is being compared fails that comparison.
+
+## What `diff` leaves out in 0.17.0
+
+It leaves out the values of `next_number`, `random` and `uuid`. It also leaves out a column that both runs compute in the same way from those and from other columns of its table, such as `'INV-' || entity || no`.
+**So `diff` cannot see a line that only moves to another invoice.** It does compare how many numbers each series gave, and names up to 20 that differ, unless `--ignore` names every drawn column.
+Where a row can lack such a value, as after an outer join, it compares whether there is one, in a column such as `no IS NULL`. Of a list it compares the length.
+Every other column is compared whole, even if it holds a number, as after a recursive query, `string_agg` or `coalesce(no, 0)`.
+`--ignore [TABLE.]COLUMN` leaves out more, such as a `now()`, the numbers of two runs of a release before 0.12.0, or what a run before 0.13.0 computed from its numbers. A column whose type has changed is compared as text.

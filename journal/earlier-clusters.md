@@ -69,10 +69,10 @@ synced writes.
 | 200 | 3 | 2 cores | 12 of 4 cores |
 | 500 and more | 3 | 4 cores | 32 of 4 cores |
 
-The steps are those of [`deploy/night.sh`](../docs/real-machines.md#the-benchmark-script). Times run from submission to publication.
+The steps are those of [`deploy/night.sh`](../docs/procedures.md#measuring-on-real-machines). Times run from submission to publication.
 Page caches were dropped before each first run and most second ones, and scans of this size read past the page cache. A
-hypervisor's cache may have remained. Up to 500 machines, workers were given time to [warm up](../docs/real-machines.md#warm-up) before
-their first run. **The [audit](../docs/audit.md) found every run on many machines right, except the hard night, which it did not check.**
+hypervisor's cache may have remained. Up to 500 machines, workers were given time to [warm up](../docs/procedures.md#installing-nodes) before
+their first run. **The [audit](../docs/procedures.md#measuring-on-real-machines) found every run on many machines right, except the hard night, which it did not check.**
 
 ## Without injected faults
 

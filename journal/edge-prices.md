@@ -45,7 +45,19 @@ rows are lost with their producer in either mode.
 | `durable` | a synced copy on another machine | nothing before the edge runs again |
 
 A mode's price is the time that it is expected to add: its fixed cost, plus the expected failures
-times the time to recover through the edges before it. It allows for [spare copies](../docs/recovery.md). The cheapest wins, with two exceptions, both of
+times the time to recover through the edges before it. It allows for [spare copies](spare-copies.md). The cheapest wins, with two exceptions, both of
 which lapse at a failure rate of 0. An edge is not streamed to save less than 0.1% of the run's time. And streamed edges
 together may put at risk only half of one machine's share of the work, or 0.5% of it if that is more.
 `--edges stream|keep|durable` fixes the mode of all edges but those of choices.
+
+## The choice of modes in 0.17.0
+
+Each edge is streamed, kept or durable. The planner takes the mode that is expected to add the least time, with the
+recovery from failures counted in, but streams no edge for a tiny saving or at a large risk. `explain` shows the prices.
+`--edges stream|keep|durable` fixes the mode of all edges but those of choices.
+
+A cluster measures its links, disks, store, tasks and failures in its own runs, and remembers them across restarts. `explain --cluster` ends with
+these figures, and says of each whether it is `measured`, `assumed` or `given`. They choose only the modes of edges.
+
+A new cluster assumes 0.001 failures a worker-hour. Repeated losses during runs raise that rate, and a calm spell lowers it again.
+`--failure-rate R` replaces it for one run.

@@ -78,3 +78,20 @@ statements are not rewritten.
 - The function for casts first had the name of one of our macros. No rewritten cast bound, and each fell back to the second rule without a word.
   Only the comparison with fractions showed it. That is the weakness of a trial, so `ExactCentsTest` tries each spelling on a value that the second rule misses.
 - `typeof` is computed as DuckDB binds, so no plan showed that its formula had FLOATs, and it answered DOUBLE. Its argument is now left alone.
+
+## The rules in 0.17.0
+
+| What | Counts |
+|---|---|
+| Rounding | `round`, `round_even`, `ceil`, `floor`, `trunc`, and `CAST`, `TRY_CAST` or `::` to a DECIMAL or an integer, also of the elements of `[...]` or `{...}` |
+| The formula | `+`, `-`, `*`, `/`, `//`, `%`, `abs`, `least`, `greatest`, further roundings, `CASE` with its comparisons, `BETWEEN` and `IN`, `if`, `coalesce` and `nullif`, and `sum`, `avg`, `min` and `max` of groups, windows and `PIVOT`s, also by way of macros and of aliases in the same `SELECT` |
+| Its operands | Any value that is a DECIMAL or an integer, such as a column, `sum(amount)`, `count(*)` or a window's total |
+
+Any other value of type DOUBLE is rounded as a tie or a whole unit if it lies within 3.3e-16 of its size from one. That covers the error of a
+single quotient, so `price / share` may also be rounded after a view, a CTE or a temporary table. That is exact up to 14 digits, counting those of the
+dividend before its point, the divisor's decimals and the decimals that are kept. The DOUBLE 1.005 is rounded to 1.01 too.
+
+A rounded `sum(a / b)` is exact if the sum's own denominator is below 10^7, as that of a tie is. Any other lies within 10^-15 of the truth before it is rounded, even over
+30 billion rows. Each of its quotients must be below 10^38. It takes several times as long as `sum(a) / 30`, so divide the sum where the divisor is the same.
+
+If one `COLUMNS(...)` meets exact numbers and FLOATs, the FLOATs' formula is computed in DOUBLEs, and keeps its type.

@@ -65,3 +65,40 @@ have the pages of pyarrow, Polars and DuckDB by default, so damage there can pas
 A night of 40M events in 902 files, two workers of two slots, before and after "Read Parquet and folder keys exactly, and
 bound samples and footers" (785fd54), in turns on a machine with a load of 40 on 32 cores. The medians of eight warm runs were
 1.99 and 1.92 s, with a range of 1.7 to 2.6 s, which shows no difference. A flat column pays one test for each window.
+
+## The rules for columns in 0.17.0
+
+Files are matched by column name, whatever its case, and the result does not depend on how the files are listed.
+A file with two names such as `Δ` and `δ` is refused.
+
+| Files differ in | Result |
+|---|---|
+| the order of columns, or of a struct's fields | matched by name |
+| an extra or missing column | fine if the pipeline does not read it; else an error naming file and column. `union_by_name = true` reads NULL, also for a struct's field |
+| a Parquet column's type | the narrowest type that holds both: `DECIMAL(9,2)` and `DECIMAL(9,3)` give `DECIMAL(10,3)`. `DECIMAL(38,2)` and `DECIMAL(38,3)` give the latter, and a value that does not fit it is an error. If there is no such type, as for `BIGINT` and `DOUBLE`, an error naming file and column |
+| the unit of an Arrow duration or a pandas period, or the order of `kg` and `KG` | an error if the pipeline reads the column |
+| a column or a struct's field that has no type, being all NULL | the other files' type, or else that of the folders which a filter rules out. If there are none, or they disagree, it is a bare `NULL`, which goes with any type and is published as an `INTEGER` |
+| having no rows | the file adds nothing. A file of zero bytes is an error |
+
+A Parquet value is read exactly, or the run fails and names the file and column. Files joined with `cat` are refused. A column that the
+pipeline does not read may have any type. Where Reckon, and `reckon reference` with it, differs from DuckDB:
+
+| Stored as | Read as |
+|---|---|
+| INT96, the timestamp of Spark and Hive, or a timestamp without a logical type, as Spark up to 3.1 writes it | `TIMESTAMPTZ`. `t AT TIME ZONE 'UTC'` gives the stored clock. |
+| Spark's legacy calendar, if the footer says so | the date or instant that Spark shows. Inside a nested column, an early one is an error. |
+| nanoseconds: an instant, a time, or a timestamp beside coarser ones | microseconds; an error if a digit would be lost |
+| a decimal of over 38 digits | `DECIMAL(38,s)`, as `(38,9)` for `(76,38)`; an error if a value does not fit, or is nested |
+| `DOUBLE` beside `DECIMAL(38,0)` | that decimal; an error unless the value is whole and below 2^53 |
+| a geometry | its bytes, as `BLOB` |
+
+One source may have 500,000 files. A Parquet file may have 20,000 columns, 64 levels of nesting and a footer of 64 MiB.
+
+A row group is not read if the bounds in its footer rule out a comparison with a constant, or all keys of a join's other
+side. This holds for text, signed integers, dates, timestamps and decimals stored as integers, so sort large tables by
+the column that pipelines select on. Bounds count only if the footer says that they are in the order of their type.
+
+Both readers take `filename`, `hive_partitioning`, `hive_types`, `hive_types_autocast` and `union_by_name`.
+`read_parquet` also takes `binary_as_string`.
+Any option that Reckon cannot honour is refused by name, among them `ignore_errors`, `file_row_number`,
+`schema` and `encryption_config`.

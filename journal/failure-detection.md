@@ -145,3 +145,94 @@ that was redone.
 Bold marks a fault in the last third of the calm run's time. A fault added at most 1.7 s, and all 36 outputs were right. Calm runs took
 7.85 to 11.22 s, so the noise is larger than that. A pause lasts until the run ends. Before these, the two clusters
 took 12.72 and 12.66 s for their first run, and 9.10 and 9.49 s for their second.
+
+## What each fault costs in 0.17.0
+
+| Fault | What to expect | What to do |
+|---|---|---|
+| A worker's process ends | It is noticed at once, and what is lost and still needed is restored from a checkpoint or runs again. | Start it again. |
+| A worker is paused, cut off or destroyed | The same, after about a second of silence, or up to ten if many machines stall. If it returns, its work counts again. | Nothing |
+| A task is slow | An idle worker runs a copy. While none of its stage has finished, that takes 15 s or more. | If the log keeps naming one worker, replace it. |
+| Tasks or a disk hang on one machine | Other machines take the tasks. | Check that worker's disks and mounts. |
+| A task hangs wherever it runs | The run waits, and `status` names the task. One that keeps computing is waited for without a limit. | Set `--deadline`, or `cancel` it. |
+| A task goes on after its run has ended | After ten seconds of computing, or a minute of hanging, its worker starts again by itself, once no run is open or no other slot is left. On systems other than Linux it exits. | Nothing |
+| A link between workers is cut or very slow | Tasks move, or one end is excluded, within seconds. A slow link to the last holder of a choice is waited for. | Mend the link. |
+| A block, spilled rows or a temporary file is lost or damaged | It is sent or made again. | If it recurs on one worker, check its disk. |
+| The store is slow, or an upload hangs or fails | Uploads queue. A late one goes through another gateway too, and then to another worker. `status` says when a run waits only for the warehouse. | Check the store, or give it more machines. |
+| The leader is lost | The next one leads within a second or so, and keeps what the workers hold. A run that was not admitted yet is planned again, and `reckon run` sees to that. The tasks of workers that it cannot reach are restored or run again. | Start it again, to keep a majority. |
+| All workers are lost, or all nodes lose power | The run goes on from its checkpoints, or from its input if it has none. The tasks that were running, those that were too cheap to store, and those that number or write, run again. | Start them again, or start new workers. |
+| The coordinators restart while the store is away | The run waits for the store, and the workers keep all that they have done. | Bring the store back. |
+| A worker gets notice | It drains, and nothing runs again if its tasks end in time. | Start it with the provider's `--notice`. |
+| A checkpoint is lost or damaged | Its tasks are computed. | Nothing |
+| The deadline passes, or a check fails | The run fails, and publishes nothing. Its checkpoints stay. | Mend the cause, and submit the key again. |
+| One coordinator is gone, and a second restarts | The two go on by themselves within a minute. Open runs go on from their stored work. | Replace the lost one. |
+| Most workers reach only other coordinators | The leader hands over within seconds. | Mend the network. |
+| An agreed choice is lost with its copy | It is drawn again once all input can be read, and every stage that depends on it runs again. | Nothing |
+| A disk is full | The task moves to another machine. If all stay full, the run fails within seconds, unless it waits for a worker that it has lost. | Free space, and submit the key again. |
+| A machine lacks an input file, or may not read it | Other machines read it. The run fails, and names the file, once none can. It waits for a lost worker that has not tried. | Mend the mount or the copy. |
+| A task fails | Bad data fails the run at once. Too little memory fails it the second time, unless another attempt is still running. Other errors are tried five times, on other machines if there are any. | Do what the message says, and submit the key again. |
+| Workers keep dying | The run goes on until its deadline, or without one for an hour after a task's 24th attempt. But a task that ends its workers fails the run: it has lost 24 and never finished, and the dying stops when the run pauses. | Look in the workers' logs. |
+
+The leader's log names every lost or excluded worker, failed attempt and copy.
+
+### Slow, lost and new workers
+
+An idle worker takes queued tasks from busy ones, and runs a copy of a slow task; the first attempt to finish counts. Give a machine no more
+slots than cores: plans count shared cores once, and faults are noticed later.
+
+When a worker is lost, its partitions and unfinished tasks are spread over the others. Each block that went with it is found again like this:
+
+```mermaid
+flowchart TD
+    need{"Does an unfinished task need the block?"}
+    need -->|no| nothing["Nothing is redone"]
+    need -->|yes| held{"Does a live worker hold it?"}
+    held -->|yes| pull["The task fetches it"]
+    held -->|no| stored{"Is it in a checkpoint?"}
+    stored -->|yes| restore["A worker restores it"]
+    stored -->|no| choice{"Is it an agreed choice?"}
+    choice -->|no| rerun["Its producer runs again"]
+    rerun -->|"for each block of its own input"| held
+    choice -->|yes| restart["It is drawn again, and the stages that read it run again"]
+```
+
+After two failures more than a second apart, a run expects more. From then on it gives a second worker a *spare copy* of each output that
+is still to be read, where that is quicker than making it again.
+
+A worker that joins or returns takes work from a running run at once.
+
+Early in a long stage, the leader compares the workers' paces. One that is 1.3 times slower or quicker than the median worker becomes home to fewer or more
+partitions in proportion, and the leader's log says so. That takes eight finished tasks a worker, so it concerns workers of several slots.
+
+### Cut links
+
+Two workers may both reach the leader and not each other. The leader then *excludes* the workers with the most bad links until no cut is left,
+and their output is made again. `reckon status` names them. An excluded worker gets no work until its links pass a test. If it is the only
+one with an input file, that run keeps it, and does without the other ends instead.
+
+### Zones and draining
+
+A *zone* is a set of machines that may fail together, such as a rack. Start each worker with `--zone NAME`, and the copy of a durable block
+goes to another zone. Put the copies of each input file in different zones too, or use shared input. To try this, `cluster start --zones 3` deals
+a local cluster's workers into zones, and `generate --share I/N --copies 3 --zones 3` takes machine I to be in zone I mod 3.
+
+On SIGTERM or Ctrl-C a worker *drains*. It takes no new task, finishes those that it is running, copies its output to workers that stay,
+and exits with 0. Agreed choices go first. So send SIGTERM when a spot machine gets its notice, and no finished task runs again.
+
+A worker without a run exits at once. Any other exits when its `--notice` is over (25 s unless given), or after 5 s without a leader, and what it still held then is
+lost as in a crash. It does not hand over input files. Nor does it hand over what it was sent on a `stream` edge, but waits until that is read.
+
+### Waiting
+
+Absent workers, hidden copies of input and a store that throttles or cannot be reached hold a run, and do not fail it. The run keeps its finished work and
+does what it still can, and `reckon status` says what it lacks. It waits until its `--deadline`. Without one, it fails after an hour
+in which nothing could run, also if the leader changes meanwhile. A machine counts as absent for a day after it was last seen.
+
+### Limits
+
+- If the leader is lost together with a worker, that worker's finished tasks run again, except those that are in a checkpoint or whose input has been freed.
+  A second worker, in another zone if there is one, vouches for these. If it is lost too, all tasks that made their input run again.
+- If the leader is lost with all workers, `redone_seconds` lacks the last two seconds before that, or the last twentieth of a longer run.
+- A new leader finds cut links again, as does the old one after an excluded worker has restarted.
+- A store that answers with other errors than throttling, 502 or 504 does not hold a run: those count as a task's failures.
+- A scan task needs one live machine that has all of its files.

@@ -502,3 +502,25 @@ the settlement job on real processes, with three machines of two workers and a M
 | A machine of the store | Destroyed, or paused for 15 s, as writing begins |
 
 Only the simulator kills the largest customer's worker, since in a small run that customer's lines are on every worker.
+
+## The harness in 0.17.0
+
+```sh
+bin/faults 100 200              # a seed and a number of nights
+bin/faults --mishaps 100 200    # the same, with lost disks and the operator's commands
+bin/faults 100 200 -Dfaults.memory=290m    # with workers so small that they spill
+```
+
+The harness starts three coordinators and some workers as processes. It kills, pauses, wipes and cuts off nodes and their store, while clients
+submit, repeat, cancel, replace and retire nights. It records what they send and get, and checks that record against each promise. The checks
+use no code of the planner, the scheduler or the ledger, and compare every published row with plain DuckDB's.
+
+Two projects bill the same shipments beside those clients, each with its own token, and prepare every delivery first. Stored work is deleted and damaged throughout.
+From a cluster's seventh night on, the projects also cancel and edit nights that have checkpoints. With the ninth, one coordinator is lost and a second restarts, and the two must go on by themselves.
+
+Cuts need Linux, root, `iproute2` and `nftables`, and are left out without them. The seed fixes the jobs and the faults, but not the timing, so each
+cluster leaves `history.jsonl` and its logs in `acceptance/target/faults/`.
+
+The harness does not cut power: a killed process keeps what it had written. Under random faults its store is one MinIO process, no cut parts a node
+from a gateway, only Parquet is read from S3, and no upload goes in parts. What only hundreds of workers bring about is left to the
+simulator.

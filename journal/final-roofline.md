@@ -8,7 +8,7 @@ We set out to halve what a night costs against 0.8.0, and **missed every target 
 
 200 million events (seed 4441) ran on 4 workers of 2 slots, on 8 reserved cores of an Emerald Rapids whose other cores were busy. The input was cached. Three new clusters of 0.8.0 and of `dbc9a2d7`, before a rebase, took turns.
 The tables have the means of their first and third runs, which were profiled at 10 ms and equalled the reference. Totals are from the processes' clocks, phases from the runs' details, and idle time from `/proc/stat`.
-Third runs took 5.46 to 5.73 s and 4.08 to 4.49 s, and first ones 7.94 to 8.39 and 5.87 to 5.97. [The manual](../docs/benchmarks.md) has the ratios of a quiet AMD machine, which are the ones that count.
+Third runs took 5.46 to 5.73 s and 4.08 to 4.49 s, and first ones 7.94 to 8.39 and 5.87 to 5.97. [The speed of the job](speed.md#release-0110-against-080) has the ratios of a quiet AMD machine, which are the ones that count.
 
 ## CPU seconds
 

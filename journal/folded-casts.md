@@ -62,3 +62,23 @@ Binding the settlement job, with its sources pinned: three pairs of processes si
 
 The second row also no longer binds statements with `row_number` twice; the two changes were not timed apart. A process's first bind
 opens a second database and links the callback.
+
+## The rules for texts and times in 0.17.0
+
+Reckon fails rather than drop a part of a text:
+
+- A cast to a date, time or interval reads the whole text or fails, and `TRY_CAST` gives NULL. Use `strptime` for `03:15:00 PM` or a
+  two-digit year, and TIMESTAMPTZ for a zone or an offset other than UTC. A DATE may be cast from a timestamp's text.
+- A zone such as `BST`, `EST` or `UTC+5:30` fails, also in `--time-zone`, `strptime`, `make_timestamptz` and `AT TIME ZONE`. Write `Europe/London`.
+- A text that becomes an exact number or a date without a cast, as in a comparison, must fit that type. So `'2.60'` against 3 fails, and so does a
+  time of day against a DATE. `INTERVAL (n) HOUR` fails if `n` has a fraction.
+- A constant may have a time of day where only its day counts: as the upper bound of `<=` or `BETWEEN` on a DATE, in `date_diff('day', ...)` or `year`, and as an
+  open end from the year 2099 on, as in `coalesce(day, '9999-12-31 23:59:59')`.
+- A constant that is nested in JSON, or that a macro casts to a type with a zone, can be refused where `TRY_CAST` would give NULL.
+
+A cast or a date part of nanoseconds cuts them off, so 23:59:59.9999999 stays in its day. A cast of any other value to TIMESTAMP_S or
+TIMESTAMP_MS rounds; `date_trunc` cuts. Intervals compare by their whole length, with a month as 30 days and a day as 24 hours.
+The rules of time zones are those of the embedded DuckDB, so a new law takes a new release of Reckon, and not a new JDK.
+Where the clocks change, a repeated local time means its later instant, and a skipped one moves on by the gap. That also goes for the midnight
+that `date_trunc` and `time_bucket` give for a day or more. `date_trunc('hour', t)` keeps a repeated hour apart from its twin. `date_diff` counts days on the
+calendar, and `age` compares what the clocks showed. A series of days adds each day to the last, so it keeps the shift of a skipped hour.

@@ -161,3 +161,94 @@ A run that was submitted while one worker had never joined was refused within a 
 
 **What wasted machines.** The first run came after 80 core-hours. Generating took 14 minutes and the expected results 14 more, both at the pace of the slowest machine.
 We started a worker beside the audit's last step, and the kernel ended it for want of memory. We also gave the cluster back without the client's records, so only the first turn has times for its stages.
+
+## The tables of releases 0.8.0 to 0.12.0
+
+The input lay on the workers' disks, and times run from submission to publication. The audit found every run right, except the hard night on 468 workers, which it did not check.
+
+### Calm nights
+
+Each release had three turns on the same machines, store and input. A turn began with new processes and empty page caches. First runs had unequal time to warm up, so compare the later ones.
+
+| Workers, events and seed | Code | First runs, s | Later runs, s | Their median |
+|---|---|---|---|---|
+| 468, 30 billion, 80119 | 0.11.0 at `60d2941b` | 45.5, 40.4, 30.1 | 29.1, 24.7, 24.2 | 24.7 |
+| | 0.8.0 (`9f94e8c0`) | 42.4, 40.2, 35.5 | 24.3, 24.7, 25.3 | 24.7 |
+| 132, 7.9 billion, 65068 | `842dee14`, before 0.11.0 | 24.5, 21.5, 20.9 | 19.0 to 22.0 | 20.3 |
+| | 0.8.0 | 22.3, 23.0, 25.7 | 18.0 to 20.6 | 19.2 |
+
+The target of 0.65 of 0.8.0's time is **missed** at both sizes. The last turns lacked up to six machines.
+
+The hard night took 41.3 s on 468 workers, and 29.2 and 27.5 s on 132. That meets the target of twice the main job.
+
+### The full night on 100 workers
+
+Here each file had one copy, and each release had two turns, with seed 91733. These are later runs.
+
+| Events a worker | 0.12.0 at `a9ac5500`, s | 0.8.0, s | Core-seconds that 0.12.0's workers were held for a million events |
+|---|---|---|---|
+| 60 million | 26.0, 23.3 | 22.9, 23.5 | 0.43, 0.39 |
+| 300 million | 106.2, 95.0 | 100.5 | 0.35, 0.32 |
+
+Five times the share costs no more an event, which meets the target. With one copy, the slowest machine sets the time of the scan.
+`output` of the full night took 1.2 to 1.6 s on a client of one core, which **misses** the target of 1 s.
+
+### Faults in the full night
+
+These are single runs of `60d2941b` on the cluster of 468 workers.
+
+| Fault | Seconds | Target |
+|---|---|---|
+| The leader is killed in the dedup | 27.7 | Calm + 5 s: met |
+| Three machines are destroyed, one after another | 33.3 | The same: **missed** |
+| A zone is cut off with a coordinator for 40 s | 41.3 | Twice the calm run: met |
+| Two coordinators are killed, and started 10 s later | 40.3 | |
+| Every machine loses power | 101, of which 72 to 76 follow the restart | A first run + 20 s after it: **missed** |
+
+With four new workers of 800 MB on each machine, about 1,840 in all, a first run took 135 s. A second, with ten workers killed, a machine paused and four cut off, took 93 s. The target of twice the time with one worker a machine is **missed**.
+No release since [0.2.0](earlier-clusters.md) has run on 1,000 machines.
+
+### Faults on 132 workers
+
+These are of 0.9.0, with seed 52817, on faster machines where a calm run took 14.6 s and a first one 18.3 s. [The journal](worst-night-on-132.md) says when each fault struck.
+
+| Fault | Two runs, in seconds | Target |
+|---|---|---|
+| 1% packet loss on 5% of the workers | 14.6, 14.8 | Calm + 5 s: met |
+| A one-way cut between two workers | 15.0, 14.8 | The same: met |
+| Two machines five times slower | 14.2, 14.3 | The same: met |
+| Two workers paused until after publication | 16.1, 16.2 | The same: met |
+| A worker of the largest customer killed | 14.6, 14.7 | The same: met |
+| A worker killed at the end of the first exchange | 14.2, 14.7 | The same: met |
+| The leader killed mid-run | 17.2, 14.4 | The same: met |
+| The leader killed just before the commit, and just after it | 15.7, 19.2 | The same: met |
+| The leader cut off with 5% of the workers | 19.7, 20.5 | The same: **missed** |
+| Two machines destroyed, when a calm run took 18.6 s | 20.6, 19.7 | The same: met |
+| A zone cut off with a coordinator for 40 s | 20.6, 26.7 | Twice the calm run: met |
+| A store machine paused for 30 s, which held bare uploads for 31 s | 47.8, 45.3 | Calm + 8 s beyond the store's outage: met |
+| A store machine destroyed, while three workers lack a third of their links | 38.1, 42.9 | The same: not shown, since the outage was not measured |
+| Every machine loses power, and is started 4 s later | 42, 48 after the start | A first run + 20 s: **missed** |
+
+These are of `842dee14`, where a calm run took 20.3 s.
+
+| Fault | Seconds | Target |
+|---|---|---|
+| The leader killed just before the commit | 23.2 | Calm + 5 s: met |
+| A store machine destroyed, which held bare uploads for 24 s | 41.8 | Calm + 8 s beyond the store's outage: met |
+| SIGTERM to a zone | 21.5, 27.0 | Nothing redone: met |
+| A worker killed and replaced every 2 s | 37.1, 49.8 | Twice the calm run: **missed** once |
+
+### Hardware and commands
+
+The machines are virtual, with AMD EPYC processors. Those on which `842dee14` ran lacked AVX-512. Speeds differ between machines by a factor of two or more, and between runs, so
+figures from different clusters cannot be compared. Traffic goes through tunnels that use the machines' own cores, which is slower than a real network.
+
+A worker has one core and 4 GiB, runs with `--slots 1 --memory 3g`, and reads input from its own disk. On 132 and 468 workers, each file has a copy in each of three zones; in the full night the slowest machines may have lacked some of theirs. The store is MinIO with synced writes and two parity shards.
+
+| Workers | Three coordinators of | Store |
+|---|---|---|
+| 100 | 2 cores | 14 machines of 2 cores, of which one was lost |
+| 132 | 2 cores | 8 machines of 4 cores |
+| 468 | 4 cores | 28 machines of 4 cores |
+
+The steps are those of `deploy/night.sh`.

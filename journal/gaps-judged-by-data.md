@@ -88,3 +88,23 @@ the search of their shadow. Varying digits right before the number, as in `k || 
 ## What judging costs, as of 0.11.0
 
 Judging takes about a microsecond of processor time for each value. It takes several in a list, or where digits that vary stand right before the number.
+
+## The rule in 0.17.0
+
+Every number must show in some output, or the run fails. The simplest way is a column with the plain number, and the check costs
+nothing if no row can be lost before it. Otherwise Reckon carries each number beside its row and judges the published values, whatever formula made them.
+A value shows a number if:
+
+1. its text has the number's digits, with no digit after them;
+2. those digits would be one higher if the number were, so a count that happens to equal the number does not show it; and
+3. no other number of the series is published as the same value.
+
+| Passes | Fails |
+|---|---|
+| `'INV-' \|\| lpad(n::VARCHAR, 6, '0')`, `2027000000 + n` | a padding that cuts digits off |
+| `n \|\| '/2027'`, `n \|\| '-' \|\| n % 97` | `n \|\| '2027'`, `n * 100 + n % 97`: digits follow the number |
+| `list(n)`, `string_agg(n, ',')`, `to_json({no: n})` | `n + 1`, `n * 10`: use `reckon series start` to begin elsewhere |
+
+For a value that fails, publish the plain number as well, in any table. Do so too where a number cannot be carried: through a statement
+that runs on one worker, an aggregate of several numbers other than `list` and `string_agg`, or a function that
+reorders a list of them, other than by number, or splits it by their values.

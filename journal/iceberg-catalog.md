@@ -105,3 +105,47 @@ The 95% interval is -4.4% to +0.1%, so the target of under 2% is met. The catalo
 between runs, so the figure leaves out what it would cost a run that followed at once.
 
 On a loaded machine, medians of 15 runs had been 1.66 s against 1.60 s on 20 million events, and 2.49 s against 2.69 s on 70 million, which could not resolve 2%.
+
+## The finer rules in 0.17.0
+
+A snapshot has the tag `after-KEY` of the latest run that it added, so `VERSION AS OF 'after-night-2027-01-04'` works too. Runs
+that are older than the namespace, or come within a moment of each other, share a snapshot. The latest 100 are kept.
+`TIMESTAMP AS OF` reaches back only to the last gap that expired snapshots have left.
+
+Spark's incremental read (`start-snapshot-id` or `start-timestamp`) fails if a replacement or retirement lies in its range, since it could not
+take rows back. So it does once the metadata has been made again. Read the whole table then, and go on from that snapshot.
+Without a start, `TABLE.changes` reaches back only over the kept snapshots, so take a first load from the table itself.
+
+### Partitions and bounds
+
+A table is partitioned by `run_key`, and by the columns of each night's `PARTITIONED BY`. So a filter on one day plans only that day's files.
+Nights may differ in their partitions. An earlier snapshot is no longer served once the current one lacks a column that it was partitioned by.
+
+Each file also has the bounds of its `BIGINT`s, dates, timestamps, decimals of up to 18 digits and texts of up to 64 bytes, by which readers skip files of any table.
+Smaller integers have none, because pyiceberg would fail on them once a night widens the column. Runs that an earlier release has put into a namespace have no bounds there until you drop and create it.
+
+### Types and changing columns
+
+Columns match by name, whatever its case. One that a night lacks is NULL there. An integer may widen to `BIGINT`,
+and a decimal to more digits of the same scale. `UUID` is served as 16 bytes.
+Spark refuses to select a column that has the name of one of Iceberg's own, such as `_file` or `_pos`, so give it another name.
+
+The catalog refuses a table that a reader would get wrong, and `status` says why. The night is published all the same, and
+the other tables are served. Change the pipeline, and replace or retire the runs that have the column.
+
+| Refused | Cure |
+|---|---|
+| Unsigned integers | Cast to `INTEGER`, `BIGINT` or `DECIMAL(20,0)` |
+| `TIME`, `TIMESTAMP_NS`, and the `TIMESTAMP_MS`, `TIMETZ` and `INTERVAL` of earlier releases | Cast to `VARCHAR` or `TIMESTAMP` |
+| A list or map of structs | Unnest it, or cast it to `JSON` |
+| An array of fixed size with NULLs, as releases up to 0.2.0 wrote it | Replace the run |
+| `FLOAT` in one night and `DOUBLE` in another | Cast to `DOUBLE` |
+| Any other change of type between nights, such as a decimal's scale | Cast to the earlier type, or give the new runs keys and a namespace of their own |
+| A column named `run_key`, or two whose names differ only in case | Rename it |
+
+### Upkeep
+
+`reckon namespace list` shows the namespaces, and `reckon namespace drop NAME` removes one without touching its runs. They
+are kept in the warehouse, in `.reckon/namespaces/`. Their metadata is in `.reckon/iceberg/`. If any of it is lost, or
+the warehouse is moved, it is made again, without the earlier snapshots.
+If a run's files are lost before they are in a snapshot, the namespace answers 503 and names the run, until you restore or retire it.

@@ -69,3 +69,32 @@ no filter narrows, so we left it.
 
 Equality deletes are refused by name. Applying them is an anti-join by sequence number, which belongs in the plan and not in
 the scan, since Flink's delete files can be as large as the data.
+
+## The finer rules in 0.17.0
+
+`iceberg_scan` reads a table of format 1, 2 or 3, in a folder or on S3. All of its files must lie under `--input`; a table whose
+folder was copied there is read from the copy. Columns match by field id, and position deletes and deletion vectors are
+applied. Files whose partitions or bounds rule them out for the pipeline's filters are never opened.
+A table with a name mapping may have imported files, so only its partitions rule files out. A transform that Reckon does not know, such as one of several columns, rules out none.
+The table's type says whether a stored time has a zone. An unsigned integer fails the run only if it does not fit that type.
+
+| Call | Reads |
+|---|---|
+| `iceberg_scan('raw/events')` | The latest version of a table that has no catalog, or else the one that its `version-hint.text` names, which must be the latest |
+| `iceberg_scan('raw.events', catalog = 'lake')` | The version that a REST catalog calls current |
+| `iceberg_scan('raw/events/metadata/FILE.metadata.json')` | That version, for a table of any other catalog |
+| Any of them with `snapshot_from_id = N` | An earlier snapshot |
+
+For `catalog = 'lake'`, start the coordinators with `RECKON_CATALOG_LAKE_URI`, and if the catalog needs them
+`RECKON_CATALOG_LAKE_TOKEN` (a bearer token) and `RECKON_CATALOG_LAKE_WAREHOUSE`. Reckon exchanges no OAuth secret and signs no
+request to a catalog, and it reads the files with the nodes' own credentials. It follows the `uri`, `prefix` and `namespace-separator`
+that the catalog's configuration gives, but never from HTTPS to HTTP. A table is refused if the catalog demands its own scan planning, a row filter or masked columns for that token.
+
+A run pins the snapshot at admission, and keeps it through faults, while it waits, and when its key is repeated. The
+metadata file and the files of deletes count among its input files. If the table's upkeep deletes one that is needed, the
+run fails and names it. `reckon reference --warehouse W --snapshots-of KEY` reads the same snapshots.
+
+These are refused by name: equality deletes, files in ORC or Avro, encrypted tables, a default on a nested field, and input
+on the workers' own disks. So is a scan of over a million data files, of over 270 million characters in their paths, or of over 20 million pairs of a data file and a partition's file of
+deletes; data files with the same deletes count once. A run is also refused if its workers lack the memory for the list of its files. Each worker of 1 GB has room for about
+360,000 files with paths of 320 characters, or 750,000 with paths of 100.

@@ -1,7 +1,7 @@
 # JSON lines and Avro
 
 Depots send what Kafka's sinks write. Both formats were refused, so a night had to be converted outside the cluster, which at its size needs Spark.
-[The manual](../docs/json-and-avro.md) says what they do now.
+[The manual](../docs/formats.md#json-lines) says what they do now.
 
 ## Who parses JSON
 
@@ -102,3 +102,51 @@ Of 36 other savings of a small JSON file, 22 gave the same rows and 11 were refu
 
 - The reader's own tests passed while the binder still refused `read_json` by name. Only a cluster showed it.
 - Samples came back as NULLs. Their lines began with an empty key, and DuckDB then took each whole line for the one column.
+
+## The rules in 0.17.0
+
+Each line holds one object, of at most 16 MiB. Blank lines and byte-order marks are skipped, and an empty file has no rows. A file is UTF-8, or UTF-16 with a mark,
+and may be packed with gzip or zstd. A plain UTF-8 file is cut into pieces of 32 MiB. A folder is read by the endings `.json`, `.jsonl` and `.ndjson`.
+An array or an indented document is refused; `jq -c '.[]'` turns an array into lines.
+
+Keys match whatever their case and order, and undeclared ones are passed over. **A key that a record lacks is NULL,** because many writers leave NULLs out.
+So is a key that is misspelt or that a depot has renamed, so have a check count the NULLs of an amount.
+A file is refused if no record in its first 32 KiB has any declared key. Declare Kafka Connect's envelope as `payload: 'STRUCT(...)'`.
+
+| Type | Fits | Does not fit |
+|---|---|---|
+| integers, `DECIMAL(18,2)` | `17`, `17.0`, `"17"`, `1.5E+3` | `0.30000000000000004`, `""`, Base64 |
+| `DOUBLE` | also `NaN` and `Infinity`, as Python writes them | more digits than it holds |
+| dates and times | strings such as `"2027-01-04T10:00:00Z"` | a count since 1970. Declare a `BIGINT`, and use `epoch_ms`. |
+| `VARCHAR` | any value. One that is no string stays as it is written. | |
+| `JSON` | any value, as it is written | |
+| `STRUCT`, `MAP`, lists | objects and arrays, by the same rules | an object with a key twice |
+
+Every declared column of every line is checked, whatever the pipeline reads or filters. A line is bad if it is no valid JSON object,
+has a declared key twice, or has a value that does not fit. It fails the run with its file and line, unless `store_rejects` is given.
+Even then a file is refused if its start has no record at all, as an error page has not.
+
+`reckon reference` parses JSON with Jackson and converts it with DuckDB, so it checks Reckon's reader too. It uses that reader with the last
+three options above, on S3, and for a file with a spelling that those two do not know, such as `NaN` or `04.01.2027`.
+
+### Avro
+
+`read_avro` reads container files in the codecs `null`, `deflate`, `snappy`, `zstandard`, `bzip2` and `xz`. A file is cut into pieces of 16 MiB.
+Each is read by its own schema, and files may differ as those of Parquet may. With `union_by_name = true`, a field that a file lacks is NULL;
+a newer schema's defaults and aliases are not applied. A file whose schema is no record has the one column `value`.
+
+| Avro | SQL |
+|---|---|
+| `boolean`, `int`, `long`, `float`, `double` | `BOOLEAN`, `INTEGER`, `BIGINT`, `FLOAT`, `DOUBLE` |
+| `string`, `enum`; `bytes`, `fixed` | `VARCHAR`; `BLOB`. That also holds for a `uuid`. |
+| `decimal` | `DECIMAL`. Kafka Connect's 64 digits become 38, and a value with more fails the run. |
+| `date`, `time-*` | `DATE`, `TIME` |
+| `timestamp-*` | `TIMESTAMPTZ`. A value with nanoseconds fails the run. |
+| `local-timestamp-*` | `TIMESTAMP`, or `TIMESTAMP_NS` |
+| `record`, `array`, `map` | `STRUCT`, a list, `MAP` |
+| a union | The type that holds all its branches, as for `["null", "int", "long"]` |
+
+Any other union, and a record that is empty or holds itself, fails only a pipeline that reads it.
+
+A file that is cut inside a block is refused. One that is cut between two blocks looks whole, and most codecs have no checksum, so list Avro files too.
+`reckon reference` reads Avro with Reckon's own reader.

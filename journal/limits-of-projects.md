@@ -34,3 +34,13 @@ Two projects whose inputs both hang can still hold all turns to be planned.
 
 The first test of `void` in a project failed before it got there. A series that is computed from rows has an empty prefix, which tells nothing. In a project that prefix is `acme/`,
 so such a run seemed to share a series with every other run of the project, and got them refused for lacking claims.
+
+## What projects share in 0.17.0
+
+- **The workers.** A higher run that is not small takes slots from the large, lower runs of every project. Passes of `prepare` go one at a time, for up to two minutes each.
+- **The leader.** It plans next for the project with the fewest plans under way, and no single project can hold all of its turns. Its memory is shared: a large plan waits while begun runs read 500,000 files, and a request of over 256 KiB while eight others are under way.
+- **The warehouse.** Tokens guard Reckon's API, and not the files. Whoever may read the warehouse can read every project's tables.
+  A message that the warehouse needs `recover` may name any project's key. Each publication records all projects' series, so very many slow it down.
+
+The project owns every key that begins with `acme/`. It lasts for good, and `recover` learns it from the warehouse.
+It cannot be created if a run that has not failed has such a key, or has drawn from a series with such a name.

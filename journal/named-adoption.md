@@ -43,3 +43,34 @@ duplicates, and `--drop-keys`.
 
 An edit that renames the index, every table and every series at once makes a new pipeline. A run that declares no index and draws no
 number from a guarded series is not guarded itself, though it can stop the next night that has the index.
+
+## The finer rules in 0.17.0
+
+| Command | What it does |
+|---|---|
+| `index list [NAME]` | Shows each index with its columns and keys, and the runs that are skipped, excused, lacking or adopted with duplicates. With NAME it shows all runs. |
+| `index adopt FILE` | Lists the runs that stop FILE because they lack claims in its indexes. It changes nothing. |
+| The same, with `--run KEY` | Builds that run's claims from the indexed table, if it published one of that name, or from its recorded variables. KEY may be a pattern such as `'night-*'`, and `--run` can be repeated. |
+| With `--run` and `--input DIR` | Computes the claims from the run's old input and `--set`, with `claimed` and `published/` as they stood then. The input, the variables and the published tables must come out as the run's. |
+| With `--run` and `--from QUERY` | Takes each run's keys from its published tables, as in `--from 'SELECT DISTINCT day FROM lines'`. |
+| With `--run` and `--skip` | Leaves those runs without claims, so their rows may be billed again. It also lets FILE share a series with their pipeline. A run that has another index is skipped only by a pattern. |
+| `index start NAME` | Lets an index begin without claims, though its name is in use inside or outside a project. |
+| `index forget NAME` | Deletes the claims of `--run KEY`, of the runs `--before KEY`, or `--all`. Those keys can then be billed again. A correction counts as the run that it corrects. The command is refused while a run is using the index. |
+
+`--index NAME` limits the command to one index, which `--from` needs if FILE has several. Adopting a run again replaces its adopted claims. Claims that a run made itself are
+replaced only if they are lost or forgotten, and then by as many keys. An old input cannot be used if FILE picks its rows at random.
+If the record of the input or a run that it read is lost, no table is left to compare, or earlier runs' claims were adopted or forgotten, the adoption may need `--unverified`. Releases before 0.3.0 recorded only the number of files.
+Where no record tells which Iceberg snapshot or which correction a night read, and its keys could depend on that, name it in a copy of the SQL. The refusal says how.
+Those before 0.14.0 did not keep the microseconds of `now()`, so keys that depend on them are refused.
+
+Workers build the claims in a run with a key `adopt-…`. It is retired at its end, unless it finds keys that standing runs
+billed twice, which its table `adopted_duplicates` lists. No wildcard under `published/` finds it, and you can retire it.
+
+An adoption is for the table that the index is on. If the index moves to another table before a run has published it on that one, Reckon asks for the adoption again.
+
+The same holds for every later run without claims, such as a night from which the index was taken out. Preview a night with `--dry-run`, which stops nothing.
+A report that reads only `published/` stops no pipeline that reads none, unless they share a series.
+
+- Once this pipeline has had a night with its index, a pattern covers later runs too, unless it matches one of this pipeline's own keys. A run that has another index is skipped only by a pattern.
+- A skip never holds for a submission whose own key matches it, unless one of the index's nights has had such a key.
+- A skip holds for the pipeline that it was given for. If that gains another table name or series of the skipped run, Reckon asks again.

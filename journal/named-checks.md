@@ -37,3 +37,17 @@ A wrong guess: a temporary table has exactly its columns. One with `ORDER BY` al
 
 A leader remembered the timelines of 20 runs, so 21 trials erased a night's. A real run's is now written beside its other records when it leaves the scheduler, on another thread, so no night waits for it.
 It is the API's JSON and not our records, so that later releases need not read old plans. Writing it before the commit would close the moment in which a leader's death loses it, but would put a large night's JSON on the path to publication.
+
+## The finer rules in 0.17.0
+
+- **A check that fails keeps all its rows for a day,** as a trial with a key such as `findings-3fa1c07e92bd`. `run` prints that key, and `reckon output` gives the rows.
+  The table has the check's name, or one such as `check_at_line_7`. A check that `explain` marks "on one worker", such as a recursive one, keeps rows only if it has a name.
+  They are computed once more before the run ends, from stored work where there is some. Meanwhile `status` shows the report, and `cancel` ends the wait. Their numbers are not real.
+
+After another statement's error, or a broken unique index, the checks run again alone and are reported instead, up to the first that cannot be computed. `error` fails the run wherever it is reached, even with a message that is NULL.
+
+A check that calls `error`, also through a macro, still fails on its rows. It may return rows only if it selects nothing but constants and
+formulas that are `error` or one constant, such as `CASE WHEN total < 0 THEN error('negative') END`, or aggregates of those.
+
+`error` also works in a column or the order of any table, including a `TEMP` or replaced one, and in the views that such a table reads. As in DuckDB, a value that no result needs, such as an unread
+column of a view, is not computed. DuckDB takes `error('no rate for ') || zone` for NULL. A check that selects it and has no other call then fails on its rows. Any other such statement is refused, also if the formula is in a macro, or if its operand is a `CASE` with no result but `error`.

@@ -1,7 +1,7 @@
 # Partitioned output
 
 **The problem.** In a trial of 0.15.0 as a data engineer would use it, `day = '1999-01-01'` planned 11 of 11 files of a served Iceberg table, and a lake could not
-take the files as they were, since each mixed all entities. [The manual](../docs/pipelines.md#partitions) says what is built.
+take the files as they were, since each mixed all entities. [The manual](../docs/formats.md#published-tables) says what is built.
 
 ## Where the value is kept
 

@@ -108,3 +108,40 @@ Neither gain was measured again. My first short encoding gave all lone surrogate
 - **The hard night** gained only stored surveys and checksums, until [piles](piles.md). The design's second entry for each file needs a rewrite of the dedup, with a way back to the originals on a full tie.
 - **Partitioned rows.** With 384 partitions and 1,500 bundles a close would make 576,000 requests of 80 kB (arithmetic), so bundles would first have to be merged.
 - **Filters that only DuckDB can test** are left to the run, although `explain` lists them among the stored filter's terms. A source with no other is read in part, and then given up.
+
+## The finer rules in 0.17.0
+
+### A filter that has to wait
+
+A row that fails a filter after a dedup may still replace one that passes, so it cannot be dropped ahead. A run scans such a source twice: for
+the keys of the passing rows, and then for all rows of those keys. `prepare` stores the passing rows apart, which is all that the first scan needs.
+
+It sorts the others into piles by the key column that has the most values, up to 64, such as a leg or a step. The second scan fetches only the piles whose
+value some passing row has. If every key column has more values, or passing rows have them all, it fetches every row, and gains only the first scan and the smaller encoding.
+
+These rows take about half as many bytes as their Parquet files, so give `RECKON_WORK_GIB` room for a whole night. Only `prepare` stores them.
+
+### Beside other work
+
+Workers prepare only while they have no task. When a run's first task comes, they store what they have finished and give the other files
+back. So `prepare` waits for as long as every worker is busy.
+
+A file that cannot be opened, such as a half-written Parquet file, is named and left for the next pass. So is one that changes while it is read.
+
+With `--expect`, it compares the files that are there with their listed sizes and checksums. Missing files are no fault yet.
+A file is read once for both its rows and its checksum, unless it is too large to hold: over 128 MB, or an eighth of the worker's heap for each core.
+
+| Field | Metric | Meaning |
+|---|---|---|
+| `files`, `bytes` | `reckon_prepare_files` | What has arrived, of the sources that can be prepared |
+| `prepared_files`, `prepared_bytes` | `reckon_prepare_ready_files`, `reckon_prepare_left_bytes` | How much of that is prepared. The second metric is the size of the rest. |
+| `new_files`, `fetched_bytes`, `seconds` | | What this command has added, read and taken |
+| `stored_bytes` | | What the prepared rows take |
+| `pending_files` | | Files that wait for an idle worker |
+| `arriving_files` | | Files that were still changing |
+| `large_files` | | Files whose rows would save under half of their bytes, or that have a line in doubt. Once a gigabyte and a twentieth of a source are such, and little else, the rest are counted here unread. |
+| `failed_files`, `problems` | `reckon_prepare_problems` | What may fail the run. The first 100 are listed, each with its `error` and perhaps its `path`. |
+| `unreadable_files`, `unreadable` | `reckon_prepare_unreadable_files` | Files that cannot be opened. They are not counted in `files`. |
+| `sources` | | Each `source` with its `files` and `prepared_files`, or `why_not` |
+| `listed` | `reckon_prepare_listed_timestamp_seconds` | When the input was listed. Alert if it stops moving during the evening. |
+| `waiting_for` | | With `--watch`, the path that has no file yet |

@@ -71,3 +71,19 @@ Later we measured it again on 8 cores that nothing else used, through HTTP. The 
 - A run that loses its turn loses all of its work, also the stages before its numbering.
 - A committed run that is stuck holds up the publication of all later ones, whatever their priority.
 - Raising a run's priority takes a cancellation.
+
+## The rules in 0.17.0
+
+Runs go side by side unless their series can meet, they share an index, or one reads what the other publishes or replaces.
+`'INV-' || entity` can meet every series that begins with `INV-`. Otherwise the higher `--priority` goes first, and then the earlier run.
+
+Once it is planned, a higher run also takes the turn from a lower one that has not committed. That one is `queued` again, and later starts again with its pinned input, its checkpoints and the new history.
+After the oldest waiting run has been passed five times, it ranks as `high`, but takes another's turn only if a higher run waits behind it. It never passes an earlier run of its own or a higher priority with which it takes turns.
+
+A small run of any priority waits for no long task, and cancels none. Each worker has one *lane* beside its slots, with little memory, in which a small run's tasks share the processors with the others.
+A run is small while its plan is estimated at up to 2 s of tasks, they have taken at most 5 s together, and none has needed more memory than the lane has.
+
+A higher run that is not small cancels the tasks of lower ones on the workers that it needs. They keep their finished tasks, and after 30 s the one that has waited longest gets an eighth of the slots.
+
+The queue is full once 256 runs of that priority or a higher one are open in the same project, or outside all. `run` then waits for room until its `--deadline`, or until its key is cancelled.
+While such runs that have begun read 500,000 files or more, a further one with a large plan waits for them.

@@ -94,3 +94,52 @@ In a large cluster blocks take two hops, along the sender's row and then down th
 `RECKON_JAVA_OPTIONS=-Dreckon.exchange=flat`, `mixed` or `grid` on the coordinators forces one of these. A relay stores and
 merges blocks while nobody can be waiting. It promises nothing: the producer keeps what it sent by relay, even
 on a `stream` edge.
+
+## How rows move in 0.17.0
+
+Rows pass from one stage's tasks, the *producers*, to the next along an *edge*. A *block* is all of one producer's rows for one partition.
+Producers send their blocks to each partition's worker while they still run. The edge's mode decides what a lost worker costs:
+
+| Edge mode | The producer | If a worker is lost |
+|---|---|---|
+| `stream` | forgets a block once it is delivered, unless the task took a second or more and made under 4 MB a second | all finished producers of its partitions run again |
+| `keep` | keeps it, in memory or on disk | the others send again; only its own tasks run again |
+| `durable` | also has it synced on another machine, in another zone if there is one, before the task is done | the copy is used, and nothing before the edge runs again |
+
+The planner chooses the modes. A *choice*, such as the values of `random()`, cannot be computed again, so it is always
+durable, and does not move until the coordinators have agreed on it. With only one machine, durable blocks are synced on that one.
+
+Blocks carry checksums. They take at most a quarter of a worker's heap, and the rest go to `scratch/blocks` in its folder, which it empties when it starts.
+Before publication the leader compares what every task read with what the accepted attempts made. If two attempts differed and that mattered, the run fails.
+One that has checkpoints first starts again without them.
+
+### Fetching ahead
+
+In a scan of a bucket, a worker is given a second task for each slot. That task asks for its stored rows and its files, up to 64 MB and 128 MB, and computes once a slot is free.
+With a slot a core, all such bytes take about an eighth of the heap at most. Tasks are not given ahead while another run wants the worker, nor the last ones of a scan.
+
+### A hot task
+
+Each slot has an equal part of the operators' memory. While half of all that is free, tasks may borrow up to a quarter of it before they spill.
+No task loses its own part to a loan. A worker with less than 3.1 GiB lends nothing.
+
+### Edges that outgrow memory
+
+When a worker's share of an edge exceeds its memory for blocks, it writes them to disk at once, and compresses them where that saves a fifth or more.
+It does not push them. Each reader calls for its partition just before it runs, so every byte is written once, and a lost worker still costs what the table above says.
+In the grid, such blocks are compressed but still pushed.
+
+Kept edges stay on disk while a lost task might need them, which is usually until the run ends. `explain` estimates that peak, and `explain --analyze` shows the bytes
+that were written and the real peak. If the disks are too small, use `--edges stream`: blocks then go as their readers end, but a lost worker repeats whole stages.
+
+### The grid
+
+In a large cluster, blocks take two hops through a grid of workers, which saves messages and connections.
+
+| Cluster | Exchange | Through the grid |
+|---|---|---|
+| Up to 128 workers | `flat` | nothing |
+| Up to 1,200, with a machine each | `mixed` | small blocks and wide broadcasts |
+| Any other | `grid` | all but durable copies, choices, and the input of tasks that an idle worker takes over |
+
+`RECKON_JAVA_OPTIONS=-Dreckon.exchange=NAME` on the coordinators forces one of these.

@@ -107,3 +107,19 @@ A file that does not fit, or is anything but one sound member, goes to the strea
 **What went wrong.** The first version passed its tests and never ran in a worker, which had already removed the folder into which the library is unpacked. Only the night showed it, by being slower than 0.15.0.
 That also led to a loss of 0.16.0: its doubt about `1.250` sent every timestamp with milliseconds through the slow grammar, which had a quarter of the tasks' samples in Java. With both mended, the tasks took 8.2 s in place of 19,
 under less load. 0.15.0 took 11.2 s then.
+
+## The requests in 0.17.0
+
+On Linux, input that is larger than a machine's available memory is read past the page cache, so it evicts nothing.
+
+On S3, only the needed columns of a Parquet file are fetched. Nested columns and unusual types go through a local copy in the temporary folder.
+A scan reads ahead by up to a sixteenth of the heap, so a worker with under 3 GB may not fill a fast link.
+
+| Step | Requests |
+|---|---|
+| Listing | About one for each 1,000 files, up to 32 at once |
+| Admitting a Parquet file | One for its footer, unless an earlier run or `prepare` has seen this version. A worker sends up to 64 at once for each core, and a quicker worker takes more files. |
+| Scanning a file of up to 512 KiB | One |
+| Scanning a larger Parquet file | One for its footer, one for each stretch of needed columns of up to 16 MiB, and one for each part of its upload but the last |
+
+A gzip file is one task. It is inflated about twice as fast if it has one member, and fits with its text into the twelfth of the heap's size that a worker's scans share for this.

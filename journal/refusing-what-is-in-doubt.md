@@ -18,7 +18,7 @@ The refused upgrade is tested on the stored log of 0.3.0, and the label on a sto
 disks are rolled back, not wiped. All members are there, so nobody has to run `recover`, and the bytes are those of a plain power loss just after a commit. Asking the operator would stop
 billing after every such power loss. The promises require that at most a minority of disks is old.
 
-**A store that does not sync, and files deleted by hand,** are [requirements](../docs/ledger.md#what-the-warehouse-must-do). `CustodyOnEachStoreTest` holds that both are noticed.
+**A store that does not sync, and files deleted by hand,** are [requirements](../docs/procedures.md#choosing-a-store). `CustodyOnEachStoreTest` holds that both are noticed.
 
 **Damage in a file of 0.1.0 before its checksum was taken.** The checksums are a record of their own, since a manifest is written once.
 

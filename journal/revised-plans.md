@@ -123,3 +123,37 @@ The likely cause is that smaller partitions make the planner spread windows in r
 Whether the revised night was quicker could not be told on four cores.
 
 A new plan changes every edge, so it drops all finished tasks, and late growth does not pay. Costly rows on a cluster that does not grow keep their few tasks.
+
+## Plans and revisions in 0.17.0
+
+The planner turns a pipeline into stages of tasks, the edges between them, and the consensus rounds that a run waits for.
+It works from file footers and a sample of the input. A table of up to 80,000 rows and 2 MB, such as a calendar, is sampled whole.
+The same pipeline, input and cluster always give the same first plan, which a run may revise. Estimates steer cost only, and never the result.
+
+    bin/reckon explain examples/settlement/settlement.sql --input NIGHT --set day=2027-01-04 --workers 4 --slots 2
+
+| Events, cluster | Plan | Rounds | Waits | Stages | Tasks |
+|---|---|---|---|---|---|
+| 1 million, 4 workers of 2 slots | default | 1 | 1 | 4 | 11 |
+| 200 million, 4 workers of 2 slots | default | 1 | 8 | 17 | 198 |
+| 200 million, 4 workers of 2 slots | naive | 15 | 14 | 29 | 1,002 |
+
+A *wait* is a step that needs all of its producers to have ended, and the table counts the longest chain of them.
+`explain` shows the naive and the chosen plan side by side, then the rewrites, operators, rounds, stages and edges. Beside each
+estimate, "up to" is the most rows that would be no surprise.
+
+Workers may still be starting when a run is planned. So large work is cut finely however few slots there are: a scan into tasks of about an eighth of a second by the estimate,
+and an exchange into partitions of about two million rows, up to what 128 slots would get.
+
+The leader compares the rows on each edge with their estimate. It plans the pipeline again with the real counts when an edge gets four times
+too many or too few rows, when one partition is hot, when a task multiplies its rows or runs out of memory, or when the slots have doubled. If the new plan
+is clearly quicker, it is logged, which counts as a round, and takes over the finished tasks of the stages that it shares with the old one.
+When the slots have grown, the new plan is sized, and both are judged, by the measured pace of the tasks so far.
+
+### Limits
+
+- A ledger that is recovered from the warehouse alone starts with assumed costs.
+- A run is revised at most eight times.
+- A filter or key whose cost has no bound in its input, such as one with `generate_series`, `levenshtein` or a lambda, is not
+  computed on the sample, and gets a guess.
+- A full join without equal keys, and statements that `explain` marks "on one worker", run in one task.

@@ -82,3 +82,15 @@ The tests of these two, of the majority and of the replaced scheduler were each 
 - A link that is swapped between a task's check and its read is not seen. That takes write access to the input.
 - Nodes read `ca.pem` only when they start, and there is no list of revoked certificates.
 - `deploy/night.sh` gives every host the cluster's whole folder.
+
+## The finer rules in 0.17.0
+
+A node reads input only under its `--input-root`s: folders or `s3://` prefixes, repeatable. Links in the input's own path are followed, and one below it must stay inside the input. Without
+one it reads none. Coordinators need the root too, except for `--input-on-workers`: the leader lists the files, and reads Iceberg's metadata and Databricks' marks. Even under a root, a path is refused
+if it matches a node's credentials or state, or the warehouse's staging or stored work. Its credentials include `$HOME/.aws`, and the files of keys and tokens that its AWS variables and profiles
+name when it starts.
+
+The host in `--listen` and `--members` is both where a node listens and how the others reach it. If a machine maps that
+name to loopback, as Debian does with 127.0.1.1, the node listens on all of its addresses. A worker keeps two
+connections for each other worker, or about 4 √N in all in a grid. It may open more after a fault, so its
+limit of open files must be well above twice the number of workers.

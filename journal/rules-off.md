@@ -42,3 +42,53 @@ differences in seconds mean anything. Bytes moved by up to 8% between runs of on
 - `broadcast-joins`, `reuse-partitioning`, `combine-early` and `prune-columns` save bytes, and `rank-before-join` and
   `seal-keyed-steps` save waits. Both are cheap on loopback; what they are worth between machines was not measured.
 - The other rules change neither job measurably.
+
+## The rules in 0.17.0
+
+`--without RULE` switches one off, which changes what a run costs and never its result, except the
+last bits of a statistic over a window's frame.
+
+| Rule | What it does |
+|---|---|
+| `move-filters` | Moves filters below joins, dedups and windows, gives a shared step the OR of its readers' filters, and skips the branches of a shared union that contradict one |
+| `reduce-by-key` | Where a filter may not pass a dedup, drops the keys that have no passing row, by a Bloom filter (`sieve` in `explain`) |
+| `prune-columns` | Drops the columns that nothing reads |
+| `inline-views` | Merges a view that is read once into its reader |
+| `share-equal-steps` | Computes equal steps once |
+| `simplify` | Folds constants and merges projections |
+| `simplify-joins` | Turns subquery tests into semi and anti joins, and outer joins into inner ones. A left join whose key is then tested with `IS NULL` becomes an anti join. |
+| `order-joins` | Orders joins by cost, and holds the smaller side in memory |
+| `look-up-claims` | Reads only the blocks of earlier claims that could hold a join's keys |
+| `rank-before-join` | Ranks rows before a join that only looks up their partition's key |
+| `narrow-rows` | Evaluates early the expressions that make rows smaller |
+| `roll-up-groups` | Makes the subtotals of `ROLLUP` and `CUBE`, and `DISTINCT` calls, from finer groups |
+| `join-totals` | Aggregates a few large partitions and joins their totals to the rows, in place of `sum(x) OVER (PARTITION BY k)` |
+| `aggregate-before-join` | Aggregates facts by a join's keys before the join |
+| `rank-quantiles` | Finds the medians and quantiles of a group that is too large for one task by rank, on all workers |
+| `sieve-joins` | Drops rows that cannot match a selective join before they are sent, and skips row groups without its keys. Whole numbers and dates go as they are, and other keys as a Bloom filter. |
+| `seal-keyed-steps` | A keyed dedup or window waits for its own producers, with no barrier and no round |
+| `reuse-partitioning` | Partitions once, by the coarsest key that serves later steps and is not hot. Rows that are grouped by an integer by which their files are clustered mostly stay in place, if they fit. |
+| `move-rows-once` | Where a window will cut rows into ranges, moves them there before the aggregates and joins on its keys, which then run in place. |
+| `derive-small-values` | Each reader works out cuts, offsets and totals from what the producers broadcast, with no stage between. From some hundred workers on, that broadcast is slower than a stage, and one task does the work. |
+| `cut-between-peers` | Where few rows are equal on a window's keys and order, takes its cuts from a scan of those columns alone. The rows are then routed as they are read, and a later window in the same order stays in the same ranges. |
+| `use-one-wave` | From 300 slots on, a stage after an exchange has one task a slot and not two, since each partition costs every worker |
+| `combine-early` | Aggregates, dedups and limits in part before rows are sent, and spreads distinct aggregates |
+| `broadcast-joins` | Sends a small side to every worker when that is quicker than moving both sides |
+| `spread-hot-join-keys` | Joins the rows of a hot key, or of NULL, where they are |
+| `batch-agreements` | Independent agreements of one level share a round, each with its own verdict |
+| `skip-determined-rounds` | Does not wait for a round whose values are functions of the admitted input |
+| `revise-plans` | Plans a running pipeline again from its counts |
+| `reuse` | Uses and keeps stored work |
+
+`--plan naive` puts a barrier and a round at every dedup, window and numbering, where it is written. It keeps
+`combine-early`, `broadcast-joins` and `spread-hot-join-keys`, and sends only the columns that are needed.
+
+### Classes of operators
+
+| Class | Needs | Operators |
+|---|---|---|
+| Free | nothing: it streams | scan, filter, projection, union, unnest, inner join |
+| Sealed | the end of its own producers | grouping, dedup, window with `PARTITION BY`, outer, semi and anti joins, limit |
+| Agreed | one value that all workers use | window over all rows, total, `next_number`, `random()`, `uuid()` |
+
+Most agreed values follow from the input, so by default the only rounds are publication, revisions and the values of `random()` or `uuid()`.

@@ -84,7 +84,7 @@ than its available memory, they are read directly from the disk instead, which t
 
 ### S3
 
-Each node has its own [endpoint and credentials](../docs/ledger.md#s3). Only the needed columns of a Parquet file are
+Each node has its own [endpoint and credentials](../docs/procedures.md#choosing-a-store). Only the needed columns of a Parquet file are
 fetched. Nested columns and unusual types go through a local copy in the temporary folder.
 
 A scan reads ahead across row groups and files, by up to 128 MiB and a sixteenth of the worker's heap, so a worker with

@@ -1,7 +1,7 @@
 # Scale: what broke at each size
 
-The target was 30 billion events on 500 one-core workers, and then 1,000 machines. It took two rounds. The current figures are in
-[the manual](../docs/benchmarks-at-scale.md); this page has how they came about.
+The target was 30 billion events on 500 one-core workers, and then 1,000 machines. It took two rounds. Their figures are in
+[the earlier clusters](earlier-clusters.md); this page has how they came about.
 
 | Workers | Release 0.1.0, first and second run | The second round |
 |---|---|---|
@@ -184,7 +184,7 @@ clients), 0.55 at 965 and 0.43 at 2,104 slow processes. A newly started leader w
 
 ## Simulated nights of release 0.2.0
 
-4,000 workers have not been run. These are [simulated](../docs/recovery.md#simulated) nights of 30 billion events, one each, at `f9215a8`:
+4,000 workers have not been run. These are [simulated](../docs/commands.md#plans) nights of 30 billion events, one each, at `f9215a8`:
 
     bin/reckon simulate examples/settlement/settlement.sql --input night --set day=2027-01-04 \
         --workers 4000 --workers-per-machine 4 --slots 1 --worker-memory 3g --nights 1

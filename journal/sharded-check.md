@@ -98,3 +98,77 @@ events of the hard night, and 1.4 GB of memory for a shard with 14 million rows 
 With N shards and R reducers, `expect` makes N × R range reads, about 8 N other requests, and polls. `check` makes about
 6 N requests for a run, besides reading it. These counts are from the code; the most shards that have run together are 500.
 On one-core machines `expect` then took about 5 minutes, with the wait for the last share, and `check` 10 to 15 s a run.
+
+## The audit in 0.17.0
+
+`reckon reference` needs the whole night on one machine. `reckon audit` checks the settlement example on as many
+machines as hold the night. It runs stock DuckDB in shards, and uses none of Reckon's plans, operators, readers or
+exchange. Its SQL is in [examples/settlement/audit](../examples/settlement/audit).
+
+### Commands
+
+Start each command on all N machines at about the same time, with I from 0 to N - 1. The shards wait for each other
+through `--store`, an `s3://` address or a shared folder. Each night, and its hard variant, needs a store of its own.
+
+```sh
+# Once for a night, with the --events, --day and --share that `reckon generate` was given. No cluster is needed.
+reckon audit expect --input DIR --events 3e10 --day 2027-01-04 --share I/N --store s3://night/audit/main
+
+# For any runs of that night, on any number of machines. No input is needed.
+reckon audit check --share I/N --store s3://night/audit/main \
+  --warehouse s3://night/warehouse --key K1 K2 --run-json k1.json k2.json
+```
+
+Shard 0 prints a verdict for each run, as a line of JSON with `--json`, and exits with 1 if one is wrong. `expect` leaves
+one small file, `expected-1.parquet`, which holds for that night on any cluster and can be copied to another store.
+
+| Option | Meaning |
+|---|---|
+| `--input DIR` | Without it, `expect` takes the rows from the generator's SQL, so that a night in a bucket needs no copy. |
+| `--hard` | `expect` for the hard night, whose first dedup ignores `event_type` |
+| `--reducers N` | At most N shards receive events (100). The store gets one request for each shard and reducer. |
+| `--run-json FILE...` | What `run --json` printed, for each key. Shard 0 compares its series with the manifest's. |
+| `--tables DIR` | Checks a folder of tables whose series start at 1, such as `reckon reference` writes |
+| `--attempt N` | Raise it on all shards to repeat a command that has finished, or to use nothing of one that has not. |
+| `--memory SIZE`, `--dir DIR` | DuckDB's memory (1g), and where a shard keeps temporary files |
+
+### When something fails
+
+| What | The shards wait | Option |
+|---|---|---|
+| The store is down, is overloaded or lacks the bucket | 120 s for each request | `--start-wait` |
+| A shard has not started, or has other options | 120 s, then name it | `--start-wait` |
+| A shard fails | 20 s for it to be started again, then end with its error | `--rerun-wait` |
+| A shard is killed, or its machine is lost | until 1,800 s after their start, and print whom they wait for | `--wait` |
+
+Start a failed or killed shard again with the same command, alone while the others wait, or with them if they have
+ended. It keeps what it had sent. A shard of `expect` can move to another machine once `reckon generate --share I/N
+--copies 1` has written its files there.
+
+### What is checked
+
+| Finding | How |
+|---|---|
+| Rows and checksum of each of the seven tables | The sum of a 64-bit hash of every row. Each series is first moved back by the start that the run's manifest gives, so one expectation serves every run of the night. Column names and types must match. |
+| Line numbers | Each invoice has the lines 1 to `line_count`, and no line sorts before the one above it. `line_no` is checked in this way, and not by the table's checksum. |
+| Series | Each has every number from the manifest's first to its last, once. |
+| Events | Lines, credited claims, rows in suspense and the events superseded in steps [4] and [5] of `settlement.sql` add up to the day's deliveries, surcharges and claims. |
+
+### Cost
+
+At `8312f94`, 16 shards on an idle 32-core AMD EPYC (Zen 3) took 34 s for `expect` and 5 s for `check` of a billion events, each timed once.
+On 500 one-core machines `expect` took about 5 minutes, and `check` 10 to 15 s a run. `expect` sends 1.6 bytes through the store for each event,
+and 4.8 for the hard night. The journal has its memory, disk and requests.
+
+The audit's SQL agrees with the reference run at 200 million events on both nights, and at 1 billion on the usual one. The
+hard night is not proven above 200 million, nor through an object store above 80 million (MinIO, 8 shards).
+
+### Limits
+
+- It knows one pipeline, and nights in Parquet with the file names of `reckon generate`.
+- The checksums use DuckDB's `hash`, so `expect` and `check` must run the same release. They catch accidents, not forgery.
+- It reads the files of the run's manifest, as `published/` does, and ignores any that someone has put beside them.
+- It does not check that a run starts where the one before it ended.
+- `expect` refuses a night in which one shipment has two surcharges of different amounts at the same instant.
+  Their order depends on `leg`, which `invoice_lines` does not show. Generated nights have none.
+- `check` leaves its working files in the store, about 13 bytes for each invoice.

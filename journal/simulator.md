@@ -89,7 +89,7 @@ The planner samples eight places, so an input of links needs eight different fil
 
 Task times are the planner's estimates with log-normal noise. A machine has 75 MB/s each way for each core and a disk of
 300 MB/s, a failed one is replaced after a minute, and input is readable everywhere. The rest is fitted to
-[one-core cloud machines](../docs/benchmarks-at-scale.md), and `--ideal` leaves it out:
+[one-core cloud machines](full-night.md#hardware-and-commands), and `--ideal` leaves it out:
 
 | Cost | Value |
 |---|---|
@@ -125,3 +125,12 @@ Each row has three simulated nights.
 
 To repeat them, run `reckon.simulator.Experiments outages 132 3` on the test class path of the `simulator` module; `schedules 200 3` has smaller faults, and `reckon.simulator.Churn 132 3 8 1.2` a kill every 1.2 s.
 `reckon.simulator.Seeds 0 10000` runs random plans, trials and priorities under random faults, also of the store, and checks the promises; a seed replays its night.
+
+## `reckon simulate` in 0.17.0
+
+Task times are the planner's estimates with noise, times `--task-factor`. A machine has 75 MB/s each way for each core and a disk of
+300 MB/s, a failed one is replaced after a minute, and input is readable everywhere. The other costs are fitted to
+one-core cloud machines, and `--ideal` leaves them out. `--cores-per-machine` and `--store-cores` size the machines and the store.
+
+At the sizes that it was fitted to, it gave 21.7 s for a measured 16.9 s on 16 workers, and 32.1 s for 27.4 s on 200. Compilation and
+TLS handshakes are not modelled. An exchange of over 25 million blocks is only outlined, and the output says so.

@@ -1,7 +1,7 @@
 # Speed of the settlement job
 
 The aim: on 200 million events and 8 cores, 3 times the speed of hand-tuned Spark with Comet, cold and warm, and no slower than
-hand-tuned DuckDB. The current figures are in [the benchmarks](../docs/benchmarks.md). The earlier bottlenecks are in
+hand-tuned DuckDB. The current figures are in [the benchmarks](../docs/figures.md). The earlier bottlenecks are in
 [kernel](kernel.md), [parquet-reader](parquet-reader.md), [pages](pages.md) and [dedup-and-sort](dedup-and-sort.md).
 
 ## First, the real gap
@@ -168,7 +168,7 @@ Profiles show more garbage collection and compiling, and the samples and hashes 
 
 ## Release 0.4.0 against the peers
 
-We aimed at 2.5 times the speed of Polars and DuckDB, and reached [1.5 and 1.4](../docs/benchmarks.md). That aim is 2.5 s for a later run, or 20 CPU seconds
+We aimed at 2.5 times the speed of Polars and DuckDB, and reached 1.5 and 1.4. That aim is 2.5 s for a later run, or 20 CPU seconds
 on 8 cores that never idle. The run takes 4.5 s and 29 CPU seconds, and 0.3 s of it pass outside the cluster.
 
 `bench/peers/frames.py` is a terse Polars script rewritten for reading, with the same operations. To see that this did not slow the peer, the script also ran once in each
@@ -210,7 +210,7 @@ worker killed at 0.5 s added 4.7 s to a run of 9, and a leader 4.5 s.
 
 ## Release 0.11.0 against 0.8.0
 
-[The benchmarks](../docs/benchmarks.md) have the method. It gave 0.79 of 0.8.0's time on a first run, and 0.82 later. The same method had given 0.80 and 0.78
+[The tables below](#method) have the method. It gave 0.79 of 0.8.0's time on a first run, and 0.82 later. The same method had given 0.80 and 0.78
 for `af667a4b`, shortly before 0.10.0 (5.54 against 6.89 s, and 3.91 against 4.99 s). **So the work since then shows no gain on this job on one machine.**
 The hard night went from 0.75 and 0.71 to 0.68 and 0.72, and a million events from 0.71 and 0.66 to 0.62 and 0.57. Those are two series on different machines of one kind, so small differences mean little.
 
@@ -318,7 +318,7 @@ The journal has the job with [each rule off](rules-off.md).
 
 ## Release 0.12.0
 
-[The benchmarks](../docs/benchmarks.md) have the figures of `cbbd4c69`: 0.74 of 0.8.0's time on a first run, and 0.77 later. We do not count that as a gain over 0.11.0, which did not run in these rounds.
+[The tables below](#against-release-080) have the figures of `cbbd4c69`: 0.74 of 0.8.0's time on a first run, and 0.77 later. We do not count that as a gain over 0.11.0, which did not run in these rounds.
 The host grew busier after the first of them, and one release's runs differ by more than that step. The mends for outages of the store came after this commit, and were not timed.
 
 **The planner had changed, so we looked for a regression.** `82ca0f41` (0.11.0) and then `cbbd4c69` each ran the other benchmarks once, on one machine, with three or four sets of 8 cores busy. Every result that was compared equalled DuckDB's.
@@ -351,3 +351,79 @@ where the target asks for 60 nights. The median is 1.20, and one pair misses 1.2
 | Many nights, s | 3.70 | 2.16 | 1.82 | 1.90 |
 | Main job, s | 3.05 | 1.82 | 1.53 | 1.39 |
 | Ratio | 1.21 | 1.19 | 1.19 | 1.36 |
+
+## The tables of releases 0.11.0 and 0.12.0
+
+### Method
+
+Unless another is named, the commit is `cbbd4c69` of release 0.12.0. Every engine is pinned to the same 8 of the 32 virtual cores of an otherwise idle AMD EPYC (Zen 3),
+with the input in the page cache. Its host has other tenants, so trust the ratios more than the seconds.
+
+- **Reckon** runs the SQL as written, on 3 coordinators and 4 workers of 2 slots and 2 GB. The time is that of
+  `reckon run`, from the client's start until the tables are published. CPU seconds are those of all eight processes.
+- **Polars 1.44.2**, **DuckDB 1.5.1** and **Spark 4.1.2 with Comet 1.2.0** run in one process, on a pipeline that we ported or tuned (`bench/peers`).
+- The engines and release 0.8.0 (`9f94e8c0`) take turns for three rounds. Each round starts them afresh, and their start is not counted.
+- Every output equalled that of the reference, which runs the pipeline as written in DuckDB.
+
+Times are median seconds, with the range of all runs.
+
+### Against release 0.8.0
+
+bin/reckon bench --events 2e8 --seed 58779 --dir DIR --workers 4 --slots 2 --cores 8 --runs 3
+
+The night of 200 million events is 11 GB of Parquet. On the hard night (`--hard`), the filter on `event_type` may not pass the first dedup.
+
+| Night | Run | 0.8.0 | 0.12.0 | CPU seconds | Ratio | Target |
+|---|---|---|---|---|---|---|
+| 200 million | First | 7.11 (6.62 to 7.23) | 5.29 (4.84 to 5.65) | 46 and 37 | 0.74 | 0.6: **missed** |
+| | Second and third | 4.95 (4.54 to 5.37) | 3.79 (3.47 to 4.11) | 31 and 26 | 0.77 | 0.5: **missed** |
+| Hard | First | 10.08 (9.34 to 11.52) | 6.76 (6.19 to 7.86) | 69 and 47 | 0.67 | |
+| | Second | 7.62 (7.40 to 9.13) | 5.58 (4.77 to 6.28) | 51 and 38 | 0.73 | |
+| A million | First | 1.88 (1.75 to 1.89) | 1.16 (1.11 to 1.25) | 7.6 and 5.5 | 0.62 | |
+| | Second to fourth | 1.44 (1.20 to 1.72) | 0.74 (0.63 to 0.79) | 4.7 and 2.8 | 0.51 | 0.4: **missed** |
+| `cluster start` | | 9.53 (9.36 to 10.82) | 9.09 (8.21 to 9.87) | | 0.95 | |
+
+With only 42 small nights behind it, the many-night settlement of 40 million events took 1.19 to 1.36 times as long as this job, where the target is 1.25.
+
+### Against other engines
+
+SEED=58779 bench/peers.sh DIR    # needs Linux, micromamba and Maven
+
+These settled the same 200 million events.
+
+| Engine | First run | Second and third | CPU seconds, first and later | Times Reckon's time, first and later |
+|---|---|---|---|---|
+| DuckDB | 6.76 (6.74 to 8.13) | 6.67 (6.34 to 7.60) | 45 and 45 | 1.28 and 1.76 |
+| Polars | 6.58 (6.33 to 8.34) | 6.96 (6.52 to 7.76) | 35 and 37 | 1.24 and 1.84 |
+| Spark with Comet | 25.4 (23.2 to 25.7) | 17.2 (16.3 to 23.6) | 165 and 108 | 4.8 and 4.5 |
+
+The target for later runs, 2.5 times the speed of the best of them, is **missed**. Spark takes 9 s to start. DuckDB and Polars need no cluster,
+so they finish a single night sooner than Reckon starts.
+
+### Other forms of input
+
+`bench/forms.py` timed 60 million events, or 30 million as CSV, with seed 55817 and commit `ebcf005c`. The releases took turns for three rounds, and
+the first and last runs were checked. The four forms ran at once, each on 8 cores, so compare only within a row.
+
+| Input | First run, 0.8.0 | 0.11.0 | Later runs, 0.8.0 | 0.11.0 |
+|---|---|---|---|---|
+| CSV | 6.98 | 5.38 | 4.01 | 3.00 |
+| Parquet as pyarrow writes it | 5.98 | 4.36 | 3.49 | 2.64 |
+| Parquet as Spark writes it | 5.20 | 3.85 | 3.39 | 2.33 |
+| Parquet on MinIO | 11.09 | 7.67 | 5.39 | 4.16 |
+
+The target, that none is slower, is met.
+
+### Iceberg
+
+python bench/iceberg.py DIR --events 2e8 --seed 71903 --rounds 25
+
+One cluster of `6b89b58c` ran the job without its unique index in three ways, in random order, for 25 rounds. The time is from submit to visible, and the last run of each was checked.
+
+| Run | Median | Mean difference within a round, and its standard error | Target |
+|---|---|---|---|
+| On plain files | 3.34 | | |
+| On an Iceberg table of those files, without deletes | 3.31 | +0.085 ± 0.043 | 1.1 times: met |
+| Served in a namespace | 3.17 | -0.070 ± 0.036 | Under 2% more: met |
+
+The journal has older figures, such as a billion events and the naive plan, and the job with [each rule off](rules-off.md).

@@ -84,3 +84,28 @@ A window slides if each of its calls is a `lag`, a `lead`, or any function over 
 constant `RANGE` of integers, decimals, dates or timestamps. If it has no key, or the input's sample shows a key with more than a
 task's share, it is cut into ranges too, and each range also gets the rows that its frames reach. Peers stay in one task.
 A frame that covers most of its key gains nothing, and sends the key's rows many times.
+
+## What is spread in 0.17.0
+
+### Aggregates
+
+Sums and averages of integers and decimals, counts, `min`, `max`, and the boolean and bit aggregates are *split*: each task computes a part before rows
+are sent. They have DuckDB's result to the last bit. Sums of DOUBLE and variances are split too over large inputs.
+Ordered aggregates and all others run one group to a task, except the quantiles that `rank-quantiles` takes.
+
+### Windows
+
+A window over more than about 500,000 rows runs on all workers. Whether they can also share one large partition depends on its calls:
+
+| Spread over all workers | One partition to a task |
+|---|---|
+| `row_number`, `rank`, `dense_rank`, `ntile`, `percent_rank`, `cume_dist` | `nth_value`; `lag` and `lead` with `IGNORE NULLS` |
+| `first_value`, `last_value` and aggregates that split, over frames that end at the current row or are unbounded | Other aggregates; `EXCLUDE`; frames with an offset |
+| `lag` and `lead` by a constant of up to 1,000 | `ORDER BY` inside the call; a `first_value` or `last_value` that may end among the row's peers |
+
+If one call of a window is in the right column, the whole window runs that way, unless it slides. A window whose input an earlier
+join or dedup has already partitioned by its key stays there.
+
+A window slides if each of its calls is a `lag`, a `lead`, or any function over a frame of up to 1,000 `ROWS` each way or a
+constant `RANGE` of integers, decimals, dates or timestamps. Its large partitions are shared too, though peers stay in one task.
+A frame that covers most of its partition gains nothing, and sends those rows many times.

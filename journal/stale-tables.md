@@ -69,3 +69,13 @@ Manifests keep format 5. Their new fields have defaults, and programs outside Re
 
 The `Former*` classes, which replay logs of formats 1 and 2, stay in `reckon.ledger`. They write to `Book` and call `Turns`, while `Replica` holds a `FormerLog` and decodes
 `FormerCommand`. A package of their own would form a circle with it, unless `Book` became public and `Replica` moved above both.
+
+## The cases in 0.17.0
+
+| Case | Rule |
+|---|---|
+| A replaced run is read by its exact key, as for a credit note | That is meant, and nothing goes stale. So replace a night first, and credit it then. |
+| A replacement's wildcard also shows runs that were first published after the one that it replaces | It is judged as a new run is, with one exception. Once the replaced run has been read, the later runs that build on it never make the replacement stale, and it may read them though they are. That lets a carried balance be repaired. |
+| The bounds of a table and of its correction both rule out the reader's filter | The reader does not go stale. It still may if the correction has wider bounds in a filtered column, or lies between tables that it read. |
+| A correction commits while a reader of what it outdates is running | The reader is queued again, and then reads the correction or is refused. A trial goes on. |
+| A night of release 0.15.0 or earlier | Each of its tables counts as computed from all that its paths showed. Corrections by those releases have made nothing stale. |

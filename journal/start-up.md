@@ -161,3 +161,15 @@ A low priority for the compiler was not tried: on one core, a hot loop that had 
 
 One worker's log of the collector showed a full collection of 0.16 to 0.38 s in the middle of every second or third run, for the dead blocks of the runs before. Among 200 workers
 that is likely to hold up most stages. A worker now collects when its last run ends. This was not timed apart.
+
+## A worker's start in 0.17.0
+
+Run one worker a machine. One with more than about 6 GB uses the G1 collector, and takes its memory only as it needs it.
+So that its slots do not all wait for one thread, a worker with three slots or more also uses G1 if it has under 200 MB of heap for each.
+
+A first run is quickest on workers that were started a few minutes before. A new worker runs made-up work for about a minute and a half of one core, so that the JVM has compiled the
+engine and loaded the S3 client, and then logs `Warmed up`. It pauses while its machine is more than half busy, contacts nobody but itself on 127.0.0.1, and
+stops for good at its first task. Without it a first run takes about a third more processor time.
+
+A worker with 1.7 GB or more warms up for a few seconds before it joins, unless a run is going on or is being admitted. With four cores and 6.5 GB it then joins at once, and warms up beside the run. It always compiles its vector code for Snappy and CSV, which
+can halve the work of a scan, and logs `Snappy is decoded with vectors` and `CSV is searched with vectors` if that code proves faster.

@@ -225,3 +225,60 @@ Two more mutants must be caught: naming a choice, and storing a sieved scan.
 | A checkpoint as a logged revision | It costs a barrier, and keeps nothing of a stage that is half done. |
 | A fourth edge mode | `Lineage` assumes that a worker holds each output. Restoring keeps that true. |
 | Use rows of a wider filter | It needs a proof of implication, where equality needs none. |
+
+## What is stored in 0.17.0
+
+| Kind | Is stored when | Spares a later run |
+|---|---|---|
+| A file's rows after the first filter | They take under an eighth of the bytes that a run has read for them, or under half for `prepare` | Reading the file |
+| The output of finished tasks, as checkpoints | It took twenty times as long to make as to store, or twice when its run fails | Those tasks, and all before them |
+| All of its rows, sorted for a later filter | By `prepare`, if the passing ones take under half of the bytes, and all take no more than the file | Most of its bytes |
+| What a Parquet file's footer says | A source has more than 32 files | Opening the file at admission |
+| That a file has its listed checksum | `--expect` or a checksum beside the file has had it read whole | Reading it again for that |
+
+A run does not store the rows of Parquet files in a folder that it can read without waiting, as from the page cache, unless it needs under 128 MB of them.
+That would add a fifth to its scan. `prepare` stores them anyway.
+
+A run stores rows only if its scan tests just the filter, and reads just the columns, that `explain` shows under "Work ahead". With several readers
+of one source, or a filter that comes from a join, only `prepare` stores them. Nothing is stored of Iceberg tables, `published/` or the workers' own disks.
+Nor is anything stored of a part of a CSV file in which a line looks like a total, a note or a second header and is let pass, since another scan
+might refuse that line. If such lines are records, say so with `only_records = true`.
+
+`run --json` has `reused_files`, the input files whose stored rows, or a checkpoint of whose scan, were used. Its `fetched_bytes` is what the scans have read of files and of stored rows.
+That leaves out admission, which still lists the input and takes a sample from eight of its files.
+
+### When it is used
+
+Work is found by a hash of all that it depends on:
+
+- The file's place, path and version. On S3 the version is its ETag. In a folder it is the inode and both times, so a rewrite with the same size and date is noticed.
+- The filter with the values of its variables and macros, the columns with their types, and the reader's options.
+- The project, the time zone, and the build of Reckon and of its JDK. So give all nodes the same JDK.
+
+Another day or tariff can use the same rows, unless it is part of that filter. A late file that widens a column's type makes all rows of its source miss.
+A writer that changes a file without moving its times, as one can through a memory map, must end before the file is read.
+
+### Checkpoints
+
+A run stores the output of its finished tasks beside the warehouse, with its other stored work, where making it again would take
+twenty times as long as storing it. That is judged from the measured times and bytes of its tasks, and no task waits for it. So costly stages
+with little output are stored as their tasks end, and a large exchange behind a quick scan is not. A run of under two seconds stores nothing.
+
+New workers and a new leader go on from these *checkpoints*. So does the key's next submission after a missed deadline, a failed check,
+a bad row, a cancellation or a higher run's turn. A run that ends so first has its workers store what its unfinished tasks would have read, for up to ten seconds.
+
+Any later run uses each stage whose operators and input files are the same, also if the SQL around it was edited. The same key is planned
+with the failed run's task counts where that spares work, even on a cluster of another size. One changed file makes all stages behind its source run again.
+
+| A stage that | Is stored |
+|---|---|
+| Draws numbers, makes a choice such as `random()`, or reads such a stage | Never. Numbers are always drawn afresh. |
+| Writes a table, or has forgotten its blocks on a `stream` edge | Never, but the stages before and after it may be |
+| Reads `claimed()`, `published/` or the workers' own disks, or reads such a stage | For its own run alone |
+| Is of a pipeline that mentions the clock, or of a run with `--without reuse` or `--plan naive` | For its own run alone |
+
+Where a pipeline has a check or several tables, a large aggregate gets a stage apart from its numbering and writing. So when one of forty tables fails its check,
+the next submission repeats only the cheap end of the other thirty-nine.
+
+A checkpoint changes no result. One that is deleted, damaged or slow to arrive is computed again, and another release of Reckon uses none.
+`explain --analyze` shows for each stage how many tasks were `reused`, and how many the present leader has had `stored`.

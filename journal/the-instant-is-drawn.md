@@ -26,3 +26,8 @@ At its first run, every unsound key of `IndexTest` was still refused.
 An hourly key needs a variable. A statement that runs whole is one operator, so `now()` anywhere in it refuses its keys, even in a filter. A constant argument or a default with `now()` is refused even if it reaches no key.
 
 A key still passes if the clock only chooses its row, since the same text is sound over a table of months. The repeat of a published key is not checked, as it can bill nothing new.
+
+## The finer rule in 0.17.0
+
+The statements that an index rests on cannot have such a value in a table function's constant arguments or a macro's default. If one of them runs whole on one worker,
+as a recursive one does, it must not use or read the value at all, so filter in an earlier view.

@@ -41,3 +41,31 @@ failed to commit could have had other row counts. It is written beside the recor
 
 A night that reads its own earlier tables would add all earlier keys to the ledger, every night. So only its record names them, and only those whose files it pinned.
 A failed run has no record, though its error names lines of its SQL. The leader keeps the last 20 such plans in memory. Writing them out would make a failure wait for the store, which is often its cause.
+
+## The finer rules in 0.17.0
+
+An operator's `cancel` ends all that a key has open. A submitter's ends only its own run and submissions, so another's submission that waits for room can still start the key.
+
+The ledger keeps only a hash of each secret. A revocation holds from the next request on, the token's runs go on, and its name is never used again.
+The warehouse records each revocation, so a restore of the coordinators' disks does not undo it.
+A `coordinator recover` that finds the ledger behind its warehouse, or founds it anew, revokes every named token, since the ledger may have lost a revocation. Roles guard Reckon's API, and not the warehouse's files.
+
+A POST takes its options only as JSON, and waits for its answer. To poll instead, add `?wait=SECONDS&ticket=ID` with a random ID, and repeat that request while
+it answers 202. The answer is kept for that ticket alone, for 30 s. Without a ticket, a poll joins equal work that is under
+way, and starts it again if it has ended. A cancellation answers when it is done.
+
+The ledger knows the last 1,024 submissions by ticket and body, and as many from the tokens of each project. So a repeat gets its own run from any leader, even if that has
+failed or was cancelled. Use a new ticket to start the key again. A request without one could be the next poll of a cancelled submission,
+so under a cancelled key it gets 422.
+
+The ledger also knows the tickets of the last few hundred requests that cancel a run, or change a series, an index or a namespace. A repeat gets the first answer,
+and leaves later runs alone. So give a ticket to every request that you may repeat.
+
+### The record of a run
+
+`reckon show KEY` prints the run's SQL, variables, submitter and release, each input file with its size and version, the earlier runs that it read, each table's rows, and its numbers.
+The record is written to the warehouse before the commit, so it outlives `retire` and `recover`. A trial's expires with it, and a leader remembers those of its
+last 20 failed runs. For other runs, and those of earlier releases, `show` lists what was not recorded.
+
+The run's timeline and `explain --analyze` are written to the warehouse once it has ended, also if it has failed. They outlive `retire`, `recover` and any number of later runs.
+They are of its last execution, and are lost if the leader or the store fails just then. A trial's are only in the memory of its leader, among the last 20.

@@ -1,7 +1,7 @@
 # TPC-H: where the time of ordinary queries went
 
 The settlement job had shaped the kernel. TPC-H at scale factor 10 stood in for pipelines that we have not seen, so only
-causes that any pipeline could meet were mended. The published figures are in `docs/benchmarks-tpch.md`. Those here are
+causes that any pipeline could meet were mended. The published figures are in [the manual](../docs/figures.md). Those here are
 CPU seconds on 8 cores of a shared, overloaded EPYC machine whose speed drifted by up to 1.7 times, one run each. Trust
 the shares of a profile more than the totals.
 
@@ -159,3 +159,81 @@ equal, and Spark's too, apart from quotients of decimals, which it rounds to six
 | Reckon, with 22 starts of `bin/reckon` | 30.9 | 26.7 | 26.3 | 52.8 | 45.9 |
 | Spark | 140.5 | 133.4 | 126.9 | 210.9 | 149.9 |
 | DuckDB | 11.4 | 10.8 | 10.7 | 15.7 | 16.2 |
+
+## The tables of releases 0.11.0 and 0.12.0
+
+On the same 8 cores, Reckon takes 1.3 times as long as one DuckDB 1.5.1 for TPC-H, and about as long for twenty ordinary reports.
+These are not audited TPC-H results, and cannot be compared with such.
+
+The commit, cluster and kind of machine are those of [the settlement job](speed.md#method). **Up to four measurements ran at once,** each on its own 8 cores,
+so they shared memory bandwidth. Reckon's time is from submit to visible: each query is a run that lists and samples its input, plans, and publishes through the ledger.
+Both engines read Parquet from the page cache, and write their results as Parquet.
+
+### TPC-H at scale factor 10
+
+bench/tpch.sh DIR --passes 2 --no-spark    # needs Linux, micromamba and Maven
+
+The data is from Trino's generator. The queries of `examples/tpch/tpch.sql` run one at a time. A last `ORDER BY` without `LIMIT` is dropped for both engines, since Reckon's tables have no order.
+On each of three sets of cores, DuckDB made two passes, and then a new cluster did. Every result was equal.
+
+| Seconds for all 22 | Reckon | DuckDB | Ratio of medians |
+|---|---|---|---|
+| First pass | 17.9, 17.4, 17.3 | 11.6, 11.5, 10.9 | 1.51 |
+| Second pass | 14.6, 14.7, 14.5 | 11.7, 11.3, 10.6 | 1.29 |
+| Its CPU seconds, with the clients | 95, 94, 93 | 85, 83, 78 | 1.13 |
+
+The target, to be no slower than DuckDB, is **missed**. The 22 clients add 3 s to a pass. The second pass's medians:
+
+| Query | Reckon | DuckDB | Query | Reckon | DuckDB |
+|---|---|---|---|---|---|
+| 1 | 0.78 | 0.58 | 12 | 0.46 | 0.33 |
+| 2 | 0.34 | 0.15 | 13 | 0.93 | 0.83 |
+| 3 | 0.65 | 0.44 | 14 | 0.53 | 0.38 |
+| 4 | 0.46 | 0.28 | 15 | 0.49 | 0.28 |
+| 5 | 0.71 | 0.48 | 16 | 0.30 | 0.17 |
+| 6 | 0.34 | 0.19 | 17 | 0.72 | 0.41 |
+| 7 | 0.68 | 0.45 | 18 | 1.60 | 0.76 |
+| 8 | 0.77 | 0.57 | 19 | 0.48 | 0.46 |
+| 9 | 1.11 | 1.37 | 20 | 0.57 | 0.42 |
+| 10 | 0.86 | 0.56 | 21 | 1.24 | 1.70 |
+| 11 | 0.26 | 0.09 | 22 | 0.39 | 0.19 |
+
+The journal has [the causes of the gap](short-queries.md#where-it-stands), and an older comparison with Spark.
+
+### Reports and slow cases
+
+python bench/slow/run.py DIR    # needs DuckDB's Python package
+
+Each pipeline runs three times on each engine in turn. The last results were equal, with DOUBLE values within a billionth.
+
+**The twenty model-written reports** over a star schema took 21.9 s against DuckDB's 22.8 s, as sums of medians. That is a tie within the noise, where the target is to be no slower.
+Their first passes took 25.2 against 22.7 s. Single reports take from 0.5 to 3.0 times DuckDB's time. Reckon has been tuned on these reports,
+so expect less of new SQL: [before that](star-reports.md) they took 1.6 times as long.
+
+**The slow cases** are work that is easy to run slowly. The target for each is 1.25 times DuckDB's time plus 0.3 s. Of 28 cases, 24 meet it and these **miss** it:
+
+| Case | Reckon | DuckDB | Median over target |
+|---|---|---|---|
+| `hot-after-join/first_value` | 3.33, 2.65, 2.81 | 1.54, 1.52, 1.50 | 1.27 |
+| `little-memory/number` | 8.00, 8.05, 7.87 | 5.75, 5.36, 5.17 | 1.14 |
+| `unnest/group` | 2.76, 2.49, 2.36 | 1.55, 1.59, 1.50 | 1.11 |
+| `text-keys/finest_first` | 1.34, 0.93, 0.95 | 0.64, 0.47, 0.49 | 1.05 |
+
+`sample-blind/broadcast` also missed it in two of three repeats.
+With `--worker-memory 400m`, the three `little-memory` cases took [3.6 to 4.6 times](speed.md#release-0120) as long as with 2 GB. That **misses** the target of three.
+
+### Wrong estimates
+
+`RECKON_JAVA_OPTIONS=-Dreckon.estimateError=F` makes a cluster multiply its first estimates by F, so that runs must [revise their plans](revised-plans.md).
+The target is at most 1.5 times the usual time. The planner never expects more rows from a filter or an aggregate than it reads, which hides most of an error upwards.
+The real test is therefore a build without that cap, `Estimator.possible`.
+
+These are the second passes or runs of three new clusters each, of `97b71741` (0.11.0), and all results were right. The settlement job ran alone, on 200 million events.
+
+| Work | Estimates | Seconds | Times the usual | Target |
+|---|---|---|---|---|
+| TPC-H | A thousandth | 20.1, 19.6, 20.3 | 1.22 | Met |
+| | A thousand times, without the cap | 29.3, 28.7, 28.9 | 1.75 | **Missed** |
+| | A thousand times, with the cap | 18.1, 19.0, 18.3 | 1.11 | |
+| Settlement | A thousandth | 4.93, 5.05, 4.86 | 1.17 | Met |
+| | A thousand times, without the cap | 5.07, 5.43, 5.21 | 1.24 | Met |

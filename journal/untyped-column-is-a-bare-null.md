@@ -25,3 +25,10 @@ delivers an INTEGER that is always NULL. Nothing is searched or bound twice. Oth
   so `upper(code)` on an empty file that says INTEGER is refused, as it is there.
 
 **Tests.** The file case `column-without-a-type`, whose rows are DuckDB 1.5.1's, and `FolderPruningTest.aColumnThatNoFolderLendsATypeIsABareNull`.
+
+## Columns of earlier runs in 0.17.0
+
+`columns` gives the table's shape on the first night, when there are no files. If it names all of the table's columns, or its first ones,
+they keep that order on later nights. Otherwise the files' order holds, so select them by name.
+A column keeps its stored type, unless it was published as a bare `NULL`. That is stored as an `INTEGER`, so an `INTEGER` has the declared type
+if no night has a value in it. Inside a list or struct it always has, unless it is declared as a number.

@@ -43,3 +43,13 @@ Returning them could repeat an invoice number, and refusing `void` would stop bi
 `VoidRunTest` runs the late write, the manifest that comes first, a leader that dies after its marker, and a rebuilt ledger, in a folder and on MinIO. One cluster was also run by hand:
 0.8.0 committed 1 to 2 and lost them, the upgraded cluster kept those and published 3 to 4, then lost and voided 5 to 6, and the next run got 5 to 6.
 The simulator checks that no series is ahead of the visible runs. It has no `void`.
+
+## A committed run that loses its files, in 0.17.0
+
+It is made again from its pinned input, with the same numbers. Runs that share a series or an index with it, read it or replace it wait for that, and others pass it. After an upgrade from 0.3.0 or later it is
+first planned anew, over the files and earlier runs that it read, so its rows are those of the new release. If that fails,
+status says why, and the leader tries again less and less often. Bring the files or the input back, or run `reckon void KEY`.
+A void run has billed nothing, so its night can be submitted under a new key. Its own key stays used, and the next run gets its numbers.
+
+Numbers that someone may have seen are never given out again. So a void run keeps its numbers, and `status` names them, if release
+0.8.0 or an earlier one committed it, if its manifest had already appeared, or if its warehouse was given up with `--accept-loss`.

@@ -66,8 +66,8 @@ all of the run's input can be read, since the machines that return may bring the
 | A relay, a collector or a durable copy is lost | Blocks take another way, and the other holder makes a new copy. | Nothing |
 | A task is slow | An idle worker runs a copy. While none of its stage has finished, that takes 15 s or more. | If the log keeps naming one worker, replace it. |
 | Tasks hang on one machine | The same. Once every attempt of a task has used no processor time for 30 s, as on a mount that hangs, one more machine takes it. A task that keeps computing goes to a second machine when it is a minute late, to a third after 30 minutes, and to a fourth after 15 hours. | Check the disks and mounts of the workers that the log names. |
-| A task hangs wherever it runs | The run [waits](../docs/recovery.md), and `status` names the task. One that keeps computing is waited for without a limit. | Set `--deadline`, or `cancel` it. |
-| Two live workers cannot talk | One end is [excluded](../docs/recovery.md) after two or three seconds. | Mend the links that `status` names. |
+| A task hangs wherever it runs | The run [waits](../docs/promises.md#what-a-fault-costs), and `status` names the task. One that keeps computing is waited for without a limit. | Set `--deadline`, or `cancel` it. |
+| Two live workers cannot talk | One end is [excluded](../docs/promises.md#what-a-fault-costs) after two or three seconds. | Mend the links that `status` names. |
 | A link is very slow, or passes only small messages | The reader's task moves within seconds. If it happens again, one end is excluded for ten seconds, and longer each time. A slow link is waited for if it leads to the last holder of an agreed choice, or the task has met twelve. | Mend the link that the log names. |
 | A block is dropped, repeated or damaged, or spilled rows, a copy of input or an output file that is not yet stored are damaged | Acks and checksums show it, and it is sent or made again. | If it recurs on one worker, check its disk. |
 | The store is slow | Uploads queue, and few are copied. The run's status says when it waits only for the warehouse. | Give the store more machines. |
@@ -79,4 +79,4 @@ all of the run's input can be read, since the machines that return may bring the
 | A disk is full | Its worker is excluded for a while, and the task moves to another machine. If all stay full, the run fails within seconds and says so. | Free space, and submit the key again. |
 | A machine lacks an input file, or may not read it | Other machines read it. The run fails, and names the file, once none can. | Mend the mount or the copy on the worker that the log names. |
 | A task fails | Bad data fails the run at once. Too little memory fails it the second time, unless another attempt is still running. Other errors are tried five times, on other machines if there are any. A task that is lost with its worker again and again gets 24 attempts. | Do what the message says, and submit the key again. |
-| No worker is up, no machine with some input file is up, or the store throttles | The run [waits](../docs/recovery.md), and `status` says for what. | Bring it back. |
+| No worker is up, no machine with some input file is up, or the store throttles | The run [waits](../docs/promises.md#what-a-fault-costs), and `status` says for what. | Bring it back. |

@@ -127,3 +127,25 @@ of a machine with a load of about 150, and every row was compared with DuckDB's.
 
 The little that is redone is the checkpoints' doing. `UnattendedRecoveryTest` does the same with a leader that is only paused, and checks tokens and the clients' record. What the wait for safety costs a small run was not timed alone. By count it is no request
 while all members keep up, and otherwise one read, one write and one round before the admission's answer, and again before the commit's entry.
+
+## The rules in 0.17.0
+
+A majority cannot tell by itself that it has all that a missing member knew, so the warehouse is its witness. The leader confirms a change, or acts on it in the
+warehouse, only once it is *safe*: every member has it, or the warehouse has a *watermark* that says how far the log has come. That covers admissions, failures,
+cancellations, commits, tokens, projects and every other command. While all members keep up, this asks nothing of the warehouse. While one is away, it costs one small write, which all
+waiting commands share. If the warehouse is away too, such commands act, but exit with 3. The lists of tokens, projects and indexes wait in the same way, so they can settle such an outcome.
+
+After 15 s in which a majority runs and cannot elect a leader, it compares its highest log with the last watermark. If the log reaches it, they claim a new *era*
+of the ledger by a conditional write, and go on. That takes 20 to 40 s in all.
+
+- Nothing that was confirmed is lost. Tokens keep working, and run ids stay.
+- Open runs go on under a new execution number, from their stored work. Their other tasks run again.
+- A command whose outcome was unknown may be lost, and so may a run that only `status` has shown. Its client repeats it.
+- A member that missed this is not heard, even if it still takes itself for the leader. It moves its log to `superseded-*` and is filled afresh.
+
+They stop, and `status` asks for the missing member or for `recover`, in each of these cases:
+
+- The warehouse shows that their logs lack entries, or has no watermark yet, as just after an upgrade.
+- Fewer than a majority have a whole log, or they hold different ledgers or eras.
+- Another ledger has used the warehouse, or a coordinator was being replaced.
+- The warehouse cannot be read or written. They try again every few seconds.

@@ -94,3 +94,28 @@ entry of its commit. A second entry then moves its series, and only after that a
 
 The leader checks the identity and the last entry every second, and spends a hundredth of its time on looking for missing files and for runs that it does not know.
 Up to 64 runs it also looks for those before each admission and commit. With seven years of nights, such a finding can take ten minutes or more.
+
+## Identity and epoch in 0.17.0
+
+`WAREHOUSE/.reckon/`, or on S3 `PREFIX.data/.reckon/`, holds the warehouse's identity, the records of retired, void and failed runs,
+and a *logbook* of commits and other decisions, from which a lost ledger is rebuilt. Never change this folder. A new ledger takes an empty warehouse over,
+and each recovery starts a new *epoch* in it.
+
+An unmounted warehouse must not pass for an empty one. So a coordinator from `init` does not start if the warehouse's folder is missing, unless its parent
+is a mount point or holds the coordinator's own folder, and has no `WAREHOUSE.staging`. Coordinators also note the address in a file `warehouse-*` of their credentials, if they may write there.
+A later ledger with those credentials takes an empty warehouse at that address only by `reckon coordinator recover --accept-loss`.
+Nor does any new ledger start at 1 in a place that already has a table or a record of a run, as it has during a restore.
+
+The leader checks the identity and the logbook every second. It also looks for missing files and unknown runs, which can take ten minutes or more
+with seven years of nights.
+
+| What a node finds | What happens | Way on |
+|---|---|---|
+| A worker does not see the ledger's latest entry, or cannot write | It gets no work, and status says why | Mend its mount or endpoint. It joins by itself. |
+| The leader finds no warehouse, another, or an older copy | It hands over, and nothing is admitted or committed | Mount or restore it. If it is lost for good, `reckon coordinator recover --accept-loss`; the series go on from the ledger's, and the logbook gets the keys of the lost runs. Build their claims again, oldest first, with `reckon index adopt FILE --run KEY --input DIR`. |
+| The warehouse has runs, numbers or failures that the ledger lacks, or is another ledger's | Nothing is admitted or committed. Unless it is only a stray run, nothing is told of runs and series. | `reckon coordinator recover`. Move a run away if it was copied there by mistake. |
+| The manifest of a known run is gone or damaged, or one of its files is gone | The run is `missing`, and readers that need it fail | Restore it, or `reckon retire K --forget` |
+| The manifest of an unknown run is damaged | Nothing is admitted or committed | Restore it and recover, or move it away |
+| `identity.json` is damaged | Nothing is admitted or committed | Restore it, or delete it and run `reckon coordinator recover --accept-loss` |
+| An entry that the ledger needs from the logbook is damaged or missing | Nothing is admitted or committed | Restore it, or `reckon coordinator recover --accept-loss` |
+| A recovery has started a later epoch | This ledger publishes nothing more | Stop its cluster |

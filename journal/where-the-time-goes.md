@@ -10,7 +10,7 @@ So two such workers first tried the scripts, the links and [the start and pauses
 ## The machines and the night
 
 The night had 30 billion events of seed 7309, in 86,402 uneven Parquet files of 1.69 TB. Sixteen workers had 8 virtual cores and `--slots 8 --memory 28g`, and three coordinators 4 cores.
-The store was MinIO on 112 machines of 2 cores, in sets of eight with one parity shard, over plain HTTP. The code was `1528cacf`, and the steps those of [`deploy/night.sh`](../docs/real-machines.md#the-benchmark-script).
+The store was MinIO on 112 machines of 2 cores, in sets of eight with one parity shard, over plain HTTP. The code was `1528cacf`, and the steps those of [`deploy/night.sh`](../docs/procedures.md#measuring-on-real-machines).
 
 The machines were AMD EPYC, and far from equal. Their hosts took 1 to 50% of a worker's time, and three or four workers were two to four times slower than the rest. Traffic went through tunnels on the machines' own cores.
 Each run had new workers and a leader that stayed up. Page caches were not emptied: the store's memory holds under half of the night, but may have held stored rows. 0.15.0 was not run.
