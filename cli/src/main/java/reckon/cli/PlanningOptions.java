@@ -53,7 +53,7 @@ final class PlanningOptions {
             description = "naive: a barrier and a consensus round at every agreement step, where it is written.")
     String plan = "auto";
 
-    @Option(names = "--without", paramLabel = "RULE", description = "Switch a rule off. docs/planning.md lists them.")
+    @Option(names = "--without", paramLabel = "RULE", description = "Switch a rule off. A wrong name lists them all.")
     List<String> without = new ArrayList<>();
 
     @Option(

@@ -17,8 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 @ExtendWith(Office.Opener.class)
 class NamedChecksTest {
-    private static final String RECIPE = Manual.blocks("docs/billing-once.md", "sql").stream()
-            .filter(sql -> sql.contains("WARN"))
+    private static final String RECIPE = Manual.blocks("docs/pipelines.md", "sql").stream()
+            .filter(sql -> sql.contains("held WARN"))
             .findFirst()
             .orElseThrow()
             .replace("billed_shipments", "$own_shipments")

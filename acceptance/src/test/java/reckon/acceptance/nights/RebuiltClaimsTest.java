@@ -61,7 +61,10 @@ class RebuiltClaimsTest {
             assertThat(cluster.call(moved).expect(2).err()).contains("--run night-2027-01-04");
 
             String reckon = "reckon() { \"$0\" \"$@\" --cluster cluster; }\n";
-            String steps = Manual.blocks("docs/billing-once.md", "sh").getLast();
+            String steps = Manual.blocks("docs/procedures.md", "sh").stream()
+                    .filter(block -> block.contains("as-settled.sql"))
+                    .findFirst()
+                    .orElseThrow();
             Reckon.call(Installation.reckon(List.of(), List.of())
                             .command(
                                     "bash",

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rules of docs/billing-once.md, on sets in memory. It shares no code with the engine. */
+/** The rules of unique indexes in docs/sql.md, on sets in memory. It shares no code with the engine. */
 record Rules(Set<Claim> indexes, List<Run> runs) {
     /** Each has words of its message. */
     enum Reason {
