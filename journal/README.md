@@ -122,6 +122,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Writing a large edge once](write-once.md)
 - [Checkpoints](checkpoints.md)
 - [Homes by pace](homes-by-pace.md)
+- [A link sends its blocks in the order of need](order-of-sending.md)
 - [Where the worst close loses its seconds](worst-close.md)
 
 ## Admission

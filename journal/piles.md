@@ -52,10 +52,18 @@ Preparation and close together moved 1.4 times the bytes of the unprepared run. 
 ## What is left
 
 - Where no key column has few values, or passing rows have them all, a close fetches about half of the unprepared bytes (arithmetic). Blanking in the plan would bring that to a third.
-- The full night would store about 830 GB (arithmetic), which is over the default bound of 500 GiB.
+- The full night would store about 830 GB (arithmetic), which is over the default bound of 500 GiB. [`prepare` then stops short of it](#beyond-the-bound).
 - Both scans fetch all columns of the passing rows, with a request for each file. A pile is asked for only once its entry has come.
 - Only `prepare` makes piles, so a second run of an unprepared hard night gains nothing.
 - `explain` counts only the entries in the bytes to fetch.
+
+## Beyond the bound
+
+The leader deletes the oldest work beyond the bound once a minute, and each pass of `prepare` stores what is missing. So by the code, a night that outgrew the bound was fetched and stored again without end.
+Deleting the newest in its place would loop as well. A larger default would only move the edge, and cost every user's store more.
+
+Now a pass stores no more once its night has nine tenths of the bound, and names the files that it leaves to the run. A batch under way counts with its files' size, which its rows never much exceed, so the slots together cannot overshoot.
+With a bound of 1 GiB and 40 million events, it prepared 1,407 of about 1,780 files as 967 MB, ended, and the close was published. Two nights that are watched at once, and that outgrow the bound only together, still push each other out.
 
 ## Wrong guesses
 

@@ -52,14 +52,14 @@ Cores idled for 26% of the time, against 48% at full size. That is another size 
 
 - **A worker receives about 350 MB/s from the start of the scan until the dedup begins,** first stored rows and then its peers' blocks. That is also the rate of preparing. So those 14 s seem bound by the link, and fetching earlier only moves the blocks behind the scan,
   where they took 3 to 8 s in the last build's runs. Only fewer bytes can shorten that, as [rows stored by partition](rows-by-partition.md) would. We did not measure the link alone.
-- **In the dedup, 39% of the slots are still free,** while the link is under half full. We have not found out why.
+- **In the dedup, 39% of the slots are still free,** while the link is under half full. [The order of sending](order-of-sending.md) is the likely cause.
 
 ## The worst night
 
 This is one run of `d2ba4dec`, with late files. After 20 s a worker was cut off without a word, after 25 s another got its notice, and after 30 s the leader was cut off. New workers came after 80 s, too late to matter.
 
 It was published **83.4 s** after the workers' start, which is 1.7 times that build's median close and 1.9 times its best. Of 972 task seconds, 129 were redone.
-The scan ended at 31 s, but the dedup began only at 46, since a small stage waited 15 s for its last tasks across the change of leader. We have not found out why. The two workers that were left then took 36 s for the rest.
+The scan ended at 31 s, but the dedup began only at 46, since a small stage waited 15 s for its last tasks across the change of leader. [The order of sending](order-of-sending.md) is the likely cause. The two workers that were left then took 36 s for the rest.
 
 ## What it cost
 
