@@ -7,7 +7,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
-import reckon.sql.Nodes;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
 import reckon.sql.text.Fragment;
@@ -58,10 +57,6 @@ public final class Checks {
         reports.add(new Definition(
                 Definition.Kind.TEMP_TABLE, Pipeline.FINDINGS + number, List.of(), false, query, check.line()));
         return reports.getLast();
-    }
-
-    static boolean isReport(JsonNode plan) {
-        return Nodes.text(plan.at("/expressions/0"), "alias").equals("check number");
     }
 
     /** The last check, which fails with all of those sentences. The counts come first, since a long error is cut. */
