@@ -272,6 +272,28 @@ class ExactCentsTest {
     }
 
     @Test
+    void aQuotientOfAnotherRowIsExact() throws IOException {
+        Map<String, Function<Line, BigDecimal>> columns = new LinkedHashMap<>();
+        Function<Line, Ratio> share = line -> line.a.over(line.b);
+        Function<Line, Ratio> before = line -> line.id % GROUP == 0 ? Ratio.of(0) : share.apply(LINES.get(line.id - 1));
+        for (Rounding rounding : ROUNDINGS) {
+            add(
+                    columns,
+                    rounding,
+                    new Formula(
+                            "a / b - lag(a / b, 1, 0) OVER w",
+                            line -> share.apply(line).minus(before.apply(line))));
+            add(
+                    columns,
+                    rounding,
+                    new Formula(
+                            "a - arg_max(a / b, id) OVER (PARTITION BY g)",
+                            line -> line.a.minus(line.all(share, (_, later) -> later))));
+        }
+        assertExact("", columns, "'lines/*.parquet' WINDOW w AS (PARTITION BY g ORDER BY id)", 1);
+    }
+
+    @Test
     void aHugeAmountKeepsEveryDigit() throws IOException {
         Map<String, Function<Line, BigDecimal>> columns = new LinkedHashMap<>();
         Formula share = new Formula(
@@ -378,6 +400,9 @@ class ExactCentsTest {
             | round(min(0.03 - COLUMNS([c FOR c IN * IF c <> 'word']) / 1.2), 2), round(max(0.03 - COLUMNS(list_filter(* EXCLUDE (f), lambda c: c <> 'word')) / 1.2), 2) FROM (SELECT gross, 1::FLOAT AS f, word FROM one) | 0.01,-0.8,0.01
             CREATE MACRO taxes(r) AS TABLE SELECT round(max(0.03 - COLUMNS(lambda c: c IN ('gross', 'rate')) / r), 2) FROM one; | * FROM taxes(1.2) | 0.01,-0.14
             | count(*) FROM (SELECT gross, gross::FLOAT - 0.01 AS f FROM one) WHERE round(0.03 - COLUMNS(lambda c: true) / 1.2, 2) = 0.01 | 1
+            | round(any_value(gross - gross / 1.2), 2), round(last(DISTINCT gross - gross / 1.2), 2), round(first(gross - gross / 1.2 + range ORDER BY word, range DESC, nought), 2), round(arg_max(gross - gross / 1.2 + range, range) FILTER (WHERE range < 2), 2), round(min_by(TRY(gross - gross / 1.2), round(gross - gross / 1.2, 2)), 2), round(first(measured / 1), 2) FROM one, range(3) | 0.01,0.01,2.01,1.01,0.01,1.01
+            | round(gross - lag(gross / 1.2, 9, 0.025) OVER w, 2), round(gross - lead(if(range = 2, gross / 1.2, NULL) IGNORE NULLS) OVER w, 2), round(gross - nth_value(gross / 1.2, 1) OVER w, 2), round(lag(gross / 1.2) OVER w, 2), typeof(q) FROM one, range(3), (SELECT round(lag(price, 1, price / 7) OVER (), 1) AS q FROM one) WINDOW w AS (ORDER BY range) QUALIFY row_number() OVER w = 1 | 0.01,0.01,0.01,null,DECIMAL(12,1)
+            | round(arg_max(range / 1, round(gross - gross / 1.2, 2) * range - range * 0.001)), round(lag(sum(gross) / 1.2, 0) OVER () - sum(gross) + 0.09, 2) FROM one, range(3) | 2.0,0.08
             | due, none FROM (FROM one PIVOT (round(sum(gross - gross / 1.2), 2) FOR word IN ('n/a' AS due, 'x' AS none) GROUP BY nought)) | 0.01,null
             | * FROM (PIVOT (SELECT *, range % 2 AS k FROM one, range(5)) ON k IN (0, 1) USING round(sum(gross / 1.2 - gross), 2), round(avg(gross) * 1.5 - 0.04, 2), round(avg(gross - gross / 1.2), 2), sum(gross - gross / 1.2)::DECIMAL(4, 2), round(sum(price / range)) GROUP BY nought) | 0,-0.02,0.01,0.01,0.02,Infinity,-0.01,0.01,0.01,0.01,83.0
             | round(sum(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross - gross / 1.2), 2), round(max(DISTINCT gross - gross / 1.2), 2), round(avg(DISTINCT gross) * 1.5 - 0.04, 2) FROM one, range(3) | 0.01,0.01,0.01,0.01

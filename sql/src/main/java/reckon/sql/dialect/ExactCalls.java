@@ -331,6 +331,7 @@ final class ExactCalls {
                     next - 1,
                     " " + call(ExactFunctions.FRACTION, choice.values().get(i), key)));
         }
+        edits.addAll(edits(sql, next, sql.size(), sql.size()));
         return sql.text(edits);
     }
 }

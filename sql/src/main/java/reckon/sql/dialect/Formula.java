@@ -25,6 +25,11 @@ sealed interface Formula {
             "fdiv", "floor",
             "trunc", "trunc");
 
+    /** These give the value that their first argument has in some row. */
+    Set<String> PICKS = Set.of(("any_value arbitrary first last first_value last_value nth_value lag lead try"
+                    + " arg_min arg_max argmin argmax min_by max_by arg_min_null arg_max_null")
+            .split(" "));
+
     /** Words that do not stand between the terms of a sum. */
     Set<String> NO_ARITHMETIC = Set.of(
             "select from with values and or not is isnull notnull in between like ilike similar at lambda".split(" "));
@@ -35,7 +40,7 @@ sealed interface Formula {
     /** @param word of a {@link reckon.sql.exact.Program} */
     record Step(String word, List<Formula> operands) implements Formula {}
 
-    /** CASE or one of its kin. It stays SQL, so that a branch is computed only for the rows that take it. */
+    /** CASE, {@code lag} or one of their kin. It stays SQL, so that a branch is computed only for the rows that take it. */
     record Choice(Fragment sql, List<Fragment> branches, List<Formula> values) implements Formula {}
 
     /** @param clauses its FILTER and OVER, if any */
@@ -143,6 +148,9 @@ sealed interface Formula {
                         .anyMatch(each -> each.at(0).is("*") || each.at(0).is("unpack"))) {
             return Optional.empty();
         }
+        if (PICKS.contains(function)) {
+            return pick(call.sql(), function, arguments);
+        }
         return switch (function) {
             case "sum", "avg", "mean", "min", "max" -> {
                 // An exact total does not depend on the order of its rows.
@@ -187,6 +195,23 @@ sealed interface Formula {
             return Optional.of(new Aggregate("arg_" + function, arguments, clauses));
         }
         return Optional.of(new Total(function, isDistinct, value, clauses));
+    }
+
+    /** The first argument gives the type, also to the default of {@code lag}. */
+    private static Optional<Formula> pick(Fragment sql, String function, List<Fragment> arguments) {
+        List<Fragment> values = new ArrayList<>();
+        for (Fragment argument : arguments) {
+            int first = argument.at(0).is("distinct") || argument.at(0).is("all") ? 1 : 0;
+            int end = argument.next(first, "order", "ignore", "respect");
+            values.add(argument.slice(first, end));
+            if (end < argument.size()) {
+                break;
+            }
+        }
+        boolean hasDefault = function.matches("lag|lead") && values.size() == 3;
+        return of(values.getFirst()) instanceof Given
+                ? Optional.empty()
+                : choice(sql, hasDefault ? List.of(values.getFirst(), values.getLast()) : values.subList(0, 1));
     }
 
     private static Optional<Formula> choice(Fragment sql, List<Fragment> branches) {
