@@ -17,10 +17,6 @@ import reckon.sql.text.Fragment;
  * DuckDB takes two copies of such a {@code COLUMNS} for different ones. Two copies of a list are equal.
  */
 final class ChosenColumns {
-    /** No plan keeps the names. So a trial asks for one column whose name spells them all, and the error quotes it. */
-    private static final String RAISE =
-            "['chosen columns <' || array_to_string(list_transform(%s, lambda name: hex(name)), ' ') || '>']";
-
     private static final Pattern RAISED = Pattern.compile("chosen columns <([0-9A-F ]+)>");
 
     private ChosenColumns() {}
@@ -38,10 +34,16 @@ final class ChosenColumns {
         }
         // A bare lambda stands for the first of these.
         return List.of("list_filter(*, " + choice.text() + ")", choice.text()).stream()
-                .map(names -> sql.text(List.of(new Fragment.Edit(first, last, RAISE.formatted(names)))))
+                .map(names -> sql.text(List.of(new Fragment.Edit(first, last, asOneName(names)))))
                 .flatMap(trial -> raisedBy(trial, query).stream())
                 .findFirst()
                 .map(names -> new Fragment.Edit(first, last, Sql.list(names)));
+    }
+
+    /** No plan keeps the names. So a trial asks for one column whose name spells them all, and the error quotes it. */
+    private static String asOneName(String names) {
+        return "['chosen columns <' || array_to_string(list_transform(%s, lambda name: hex(name)), ' ') || '>']"
+                .formatted(names);
     }
 
     private static Optional<List<String>> raisedBy(String trial, Mends.Query query) {
