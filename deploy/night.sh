@@ -18,7 +18,7 @@ Steps:
   init                  prepares a new ledger; once, before the first start
   start                 starts those of this host's nodes that are down
   ready                 makes the bucket and waits for all workers (on one coordinator's host)
-  upload [PART]         the store's hosts generate the night into the store: all of it, or the early or the late part
+  upload [PART]         generates the night into the store: all of it, or the early or the late part; any host may help
   bare-reads [DEPOTS]   times ranged reads of so many depots' files (4) with curl, to compare the scan with
   sample                records what this host is doing, for bench/timeline/table.py; after each start
   prepare [OPTION...]   prepares the files that are in the store (on one coordinator's host)
@@ -26,6 +26,8 @@ Steps:
   bare-uploads AT [N]   at that Unix time, uploads as many bytes as a worker's lines with curl, in N files (2)
   drop-caches           empties the page cache; needs root
   run KEY [OPTION...]   settles the night, replacing the last run, and prints its figures (on one coordinator's host)
+  close KEY [OPTION...] on the workers' hosts and one client: starts new workers and the run in the same second
+  traffic               prints the requests and bytes that the store has served since it started (on one host)
   report KEY            prints a run's figures again
   expect                works out the right result with stock DuckDB, in shards; once a night
   check KEY...          holds published runs against that; the first worker prints the verdicts
@@ -47,7 +49,9 @@ Settings, the same on every host:
   NIGHT_SLOTS           of each worker (1)
   NIGHT_MEMORY          of each worker (3g)
   NIGHT_HARD            if set, event_type is left out of the first step's key
-  NIGHT_WAREHOUSE       its name in the bucket (warehouse); two releases that take turns need one each
+  NIGHT_WAREHOUSE       its name in the bucket (warehouse)
+  NIGHT_PORT            of the coordinators (7400); two releases that take turns need one each, and their own folders and warehouse
+  NIGHT_RECKON          the launcher of another release (this one's)
   MINIO                 the store's program (minio)
 END
   exit 2
@@ -58,14 +62,15 @@ hosts=$1 index=$2 step=$3
 shift 3
 
 deploy=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-reckon=$deploy/../bin/reckon
+reckon=${NIGHT_RECKON:-$deploy/../bin/reckon}
 dir=${NIGHT_DIR:-/var/tmp/reckon-night}
 state=${NIGHT_STATE_DIR:-$dir/state}
 # The client's notes go with the ledger, since the next cluster has the same addresses.
 export XDG_DATA_HOME=$state
 input=${NIGHT_INPUT:-$dir/input}
 credentials=${RECKON_CREDENTIALS:?name the folder of the step secrets}
-api_port=7400 worker_port=7410 store_port=9000 audit_port=9100 bucket=night seed=${NIGHT_SEED:-1}
+api_port=${NIGHT_PORT:-7400}
+worker_port=$((api_port + 10)) store_port=9000 audit_port=9100 bucket=night seed=${NIGHT_SEED:-1}
 
 with_role() { awk -v role="$1" '{ for (i = 2; i <= NF; i++) if ($i == role) print $1 }' "$hosts"; }
 joined() { local IFS=,; echo "$*"; }
@@ -143,9 +148,19 @@ generate() {
   sync
 }
 
-# Through the host's own gateway, which spares the bytes a hop.
+# Hosts differ several times in speed, so each claims the next free piece. A store's host uses its own gateway, which spares the bytes a hop.
 upload() {
-  AWS_ENDPOINT_URL=http://$host:$store_port "$reckon" generate "s3://$stored_input" "${night[@]}" --share "$(share_as store)" --part "${1:-all}"
+  local part=${1:-all} pieces=$((${#stores[@]} * 6)) gateway=${gateways[index % ${#gateways[@]}]} turn piece claim
+  if is store; then gateway=http://$host:$store_port; fi
+  [[ $part != late ]] || pieces=${#stores[@]}
+  for ((turn = 0; turn < pieces; turn++)); do
+    piece=$(((index * pieces / ${#stores[@]} + turn) % pieces))
+    claim=$gateway/$bucket/claims/$events-$seed/$part-$piece
+    [[ $(s3 -o /dev/null -w '%{http_code}' -I "$claim") != 200 ]] || continue
+    [[ $(s3 -o /dev/null -w '%{http_code}' -X PUT -H 'If-None-Match: *' -d "$host" "$claim") != 412 ]] || continue
+    AWS_ENDPOINT_URL=$gateway "$reckon" generate "s3://$stored_input" "${night[@]}" --share "$piece/$pieces" --part "$part" ||
+      { s3 -X DELETE "$claim" && return 1; }
+  done
 }
 
 # A shard of the audit has one thread, so the host runs one for each of its slots.
@@ -183,7 +198,7 @@ start_store() {
   # Two lost store hosts are survived. MinIO's default for nine is four, which sends 1.8 times the bytes, not 1.3.
   (($# < 4)) || local -x MINIO_STORAGE_CLASS_STANDARD=${MINIO_STORAGE_CLASS_STANDARD:-EC:2}
   # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
-  MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
+  MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on MINIO_PROMETHEUS_AUTH_TYPE=public \
     MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$password \
     launch "$name" "${MINIO:-minio}" server --quiet --address "$host:$port" "${drives[@]}"
 }
@@ -239,7 +254,7 @@ ask_leader() {
 }
 
 s3() {
-  curl -s --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 -K - "$@" <<<"user = $AWS_ACCESS_KEY_ID:$password"
+  curl -s --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -K - "$@" <<<"user = $AWS_ACCESS_KEY_ID:$password"
 }
 
 # Takes lines of a path in the stored night, a tab and an option, and spreads them over the gateways, so many at once.
@@ -287,12 +302,24 @@ forget_work() {
   echo "Deleted $count objects."
 }
 
+sleep_until() {
+  sleep "$(awk -v at="$1" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (at > now ? at - now : 0) }')"
+}
+
+traffic() {
+  curl -sf --max-time 30 --parallel --no-progress-meter "${gateways[@]/%//minio/metrics/v3/api/requests}" | awk '
+    /^minio_api_requests_total/ { requests += $NF }
+    /^minio_api_requests_traffic_sent_bytes/ { sent += $NF }
+    /^minio_api_requests_traffic_received_bytes/ { received += $NF }
+    END { printf "%.0f requests, %.2f GB read, %.2f GB written\n", requests, sent / 1e9, received / 1e9 }'
+}
+
 # An event leaves about 0.4 bytes of output. The time counts from the common start, so the slowest host's is the store's.
 bare_uploads() {
   local at=${1:?name a Unix time, the same on every host} files=${2:-2} file
   head -c $((events * 2 / 5 / ${#workers[@]} / files)) /dev/urandom >"$dir/bare-upload"
   ((EPOCHSECONDS < at)) || fail "the time $at has passed"
-  sleep "$(awk -v at="$at" -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (at > now ? at - now : 0) }')"
+  sleep_until "$at"
   for ((file = 0; file < files; file++)); do
     printf '%s\tupload-file = "%s"\n' "$at-$index-$file" "$dir/bare-upload"
   done | stored_input=$bucket/bare transfer 1 >/dev/null
@@ -360,11 +387,37 @@ run() {
     'first(.runs[] | select(.state == "published" and .key != $key and (.replaced_by // $key) == $key) | .key)')
   [[ $last ]] && set -- --replaces "$last" "$@"
   coordinators_now >"$dir/runs/$key.before"
+  sleep_until "${start_at:-0}"
   "$reckon" run "$(pipeline)" --cluster "$cluster" --key "$key" --set day=2027-01-04 --json \
     "${source[@]}" --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
+  [[ ! ${start_at:-} ]] || awk -v at="$start_at" -v now="$EPOCHREALTIME" \
+    'BEGIN { printf "The client had its answer %.1f s after the start at %d.\n", now - at, at }' | tee "$dir/runs/$key.close"
   ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
   coordinators_now >"$dir/runs/$key.after"
   [[ -s $dir/runs/$key.json ]] && jq -e .seconds "$dir/runs/$key.json" >/dev/null && report "$key"
+  return "$status"
+}
+
+# The client names the second in the store, once the leader has seen the last run's workers go.
+close() {
+  local mark=${gateways[0]}/$bucket/starts/${1:?name a key} at status=0
+  if is worker; then
+    stop samples
+    stop worker
+    rm -rf "$dir"/worker-*
+    until at=$(s3 -f "$mark"); do
+      ((SECONDS < 180)) || fail "no client named the start"
+      sleep 0.2
+    done
+    sleep_until "$at"
+    start
+  elif is client; then
+    until ask_leader /v1/status | jq -e 'all(.workers[]; .alive | not)' >/dev/null; do sleep 1; done
+    count_files >/dev/null
+    at=$((EPOCHSECONDS + 4))
+    s3 -f -X PUT -d "$at" "$mark"
+    start_at=$at run "$@" || status=$?
+  fi
   return "$status"
 }
 
@@ -376,8 +429,7 @@ report() {
 
 case $step in
   generate | bare-reads | bare-uploads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
-  upload) if is store; then upload "$@"; fi ;;
-  start | stop | ready | sample | prepare | run | report) "$step" "$@" ;;
+  start | stop | ready | upload | sample | prepare | run | close | traffic | report) "$step" "$@" ;;
   forget-work) forget_work "$@" ;;
   init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
   drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;
