@@ -288,17 +288,19 @@ bare_reads() {
 
 # A close stores the rows of its late files, and its checkpoints, from which the next would gain.
 forget_work() {
-  local since prefix=${warehouse#s3://"$bucket"/}.work after='' key made count=0
+  local since prefix=${warehouse#s3://"$bucket"/}.work after='' key made count=0 deleting=()
   since=$(date -u -d "@${1:?name a Unix time}" +%FT%T)
   while s3 -f --max-time 120 "${gateways[0]}/$bucket?list-type=2&prefix=$prefix%2F&start-after=${after//\//%2F}" >"$dir/work" ||
     fail "the store did not list $prefix"; grep -q '<Key>' "$dir/work"; do
     while read -r key made; do
       after=$key
       [[ $made > $since ]] || continue
-      s3 -f -X DELETE "${gateways[0]}/$bucket/$key"
-      count=$((count + 1))
+      s3 -f -X DELETE "${gateways[count % ${#gateways[@]}]}/$bucket/$key" &
+      deleting+=($!)
+      ((++count < 32)) || wait "${deleting[count - 32]}"
     done < <(grep -oE '<(Key|LastModified)>[^<]*' "$dir/work" | sed 's|.*>||' | paste - -)
   done
+  for key in "${deleting[@]:count < 32 ? 0 : count - 31}"; do wait "$key"; done
   echo "Deleted $count objects."
 }
 
