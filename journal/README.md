@@ -219,6 +219,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [Where the time goes, from a bucket](where-the-time-goes.md)
 - [A quarter of the night, on real machines](quarter-night.md)
+- [The proof at full size](the-proof.md)
 
 ## Checks of releases
 
