@@ -128,6 +128,16 @@ final class Clients implements AutoCloseable {
         return submission;
     }
 
+    /** As an operator, and outside the history. Empty if no leader has answered, or it has refused. */
+    Optional<JsonNode> tryPost(String path, Object body) {
+        try {
+            return Optional.of(cluster.client(PATIENCE).post(path, body));
+        } catch (NoMajorityException | ReckonException unanswered) {
+            assertThat(unanswered.getMessage()).doesNotContain("internal error");
+            return Optional.empty();
+        }
+    }
+
     /** Those so far whose input every worker can read, the oldest first. */
     List<PipelineRequest> sharedRequests() {
         return List.copyOf(shared);

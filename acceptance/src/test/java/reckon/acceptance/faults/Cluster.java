@@ -21,6 +21,7 @@ import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.protocol.Topology;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Coordinators and some workers, started as on real machines, and what they say of themselves. */
 final class Cluster implements AutoCloseable {
@@ -202,6 +203,14 @@ final class Cluster implements AutoCloseable {
 
     JsonNode status() {
         return client(Wait.LIMIT).get("/v1/status").orElseThrow();
+    }
+
+    /** A missing node if the leader has none. */
+    JsonNode analysisOf(String key) {
+        return client(Wait.LIMIT)
+                .get(Client.runPath(key) + "/detail")
+                .map(detail -> detail.path("analysis"))
+                .orElse(MissingNode.getInstance());
     }
 
     /** Until every started coordinator votes, and the leader knows every started worker. */

@@ -29,7 +29,7 @@ final class HistoryCheck {
     private final List<Event.Retired> retirements;
     private final List<Event.OldLedger> oldLedgers;
     private final Set<String> voided;
-    private final Set<String> startedSeries;
+    private final Map<String, Long> startedSeries;
     private final List<Report> reports = new ArrayList<>();
     private final SortedMap<String, Event.Run> finalRuns = new TreeMap<>();
     private final SortedMap<String, SortedMap<String, Long>> finalFiles;
@@ -43,19 +43,19 @@ final class HistoryCheck {
         listings = History.only(Event.Listing.class, events);
         retirements = History.only(Event.Retired.class, events);
         oldLedgers = History.only(Event.OldLedger.class, events);
-        voided = askedTo("void ", events);
+        voided = askedTo("void ", events).keySet();
         startedSeries = askedTo("series start ", events);
         statuses.getLast().runs().forEach(run -> finalRuns.put(run.key(), run));
         finalFiles = finalFilesOf(events);
         events.forEach(this::gather);
     }
 
-    private static Set<String> askedTo(String command, List<Event> events) {
+    /** When it was first asked, for each name. */
+    private static Map<String, Long> askedTo(String command, List<Event> events) {
         return History.only(Event.Asked.class, events).stream()
-                .map(Event.Asked::what)
-                .filter(what -> what.startsWith(command))
-                .map(what -> what.substring(command.length()))
-                .collect(Collectors.toSet());
+                .filter(asked -> asked.what().startsWith(command))
+                .collect(Collectors.toMap(
+                        asked -> asked.what().substring(command.length()), Event.Asked::at, Math::min));
     }
 
     static List<Violation> of(List<Event> events) {
@@ -356,7 +356,11 @@ final class HistoryCheck {
                     ends.put(name, range.last());
                 }
             });
-            startedSeries.stream().filter(status.series()::containsKey).forEach(name -> ends.putIfAbsent(name, 0L));
+            startedSeries.forEach((name, askedAt) -> {
+                if (askedAt <= status.span().end() && status.series().containsKey(name)) {
+                    ends.putIfAbsent(name, 0L);
+                }
+            });
             if (!ends.equals(status.series())) {
                 broke(
                         Violation.Promise.NEVER_CHANGES_OR_REPEATS,

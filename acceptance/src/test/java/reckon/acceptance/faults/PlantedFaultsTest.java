@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -122,18 +123,21 @@ class PlantedFaultsTest {
     }
 
     @Test
-    void aStartedSeriesThatHasMovedWithoutARun() {
+    void aSeriesThatHasMovedWithoutARunOrBegunUnasked() {
         Event.Status last = History.only(Event.Status.class, sound).getLast();
-        Function<Long, List<Violation>> standingAt = number -> {
+        BiFunction<Long, Long, List<Violation>> standingAt = (number, askedAt) -> {
             SortedMap<String, Long> series = new TreeMap<>(last.series());
             series.put("NEW", number);
             List<Event> events = new ArrayList<>(with(new Event.Status(last.span(), "c1", last.runs(), series)));
-            events.addFirst(new Event.Asked(0, "series start NEW"));
+            events.addFirst(new Event.Asked(askedAt, "series start NEW"));
             return HistoryCheck.of(events);
         };
-        assertThat(standingAt.apply(0L)).isEmpty();
-        assertThat(standingAt.apply(1L))
-                .anyMatch(violation -> violation.detail().contains("do not end where"));
+        assertThat(standingAt.apply(0L, 0L)).isEmpty();
+        assertThat(List.of(
+                        standingAt.apply(1L, 0L),
+                        standingAt.apply(0L, last.span().end() + 1)))
+                .allSatisfy(violations -> assertThat(violations)
+                        .anyMatch(violation -> violation.detail().contains("do not end where")));
     }
 
     @Test

@@ -1,14 +1,9 @@
 package reckon.acceptance.faults;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import reckon.api.PipelineRequest;
-import reckon.client.NoMajorityException;
-import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,46 +14,25 @@ final class Preparers {
     private static final int LATEST = 6;
     private static final int PAUSE_MILLIS = 1000;
 
-    private final Trial trial;
-    private final Random random;
-    private final CompletableFuture<Void> done;
-    private volatile boolean stopped;
-    private int files;
+    private Preparers() {}
 
-    Preparers(Trial trial, Random random) {
-        this.trial = trial;
-        this.random = random;
-        done = Wait.inBackground(this::watch);
+    /** The rounds count the files that they were told to have stored. */
+    static Rounds begin(Trial trial, Random random) {
+        return new Rounds(trial, () -> prepareOne(trial, random), () -> PAUSE_MILLIS);
     }
 
     /** Empty if no leader has answered, or the pipeline cannot be bound just now. */
     static Optional<JsonNode> pass(Trial trial, PipelineRequest request) {
-        try {
-            return Optional.of(trial.cluster.client(Clients.PATIENCE).post("/v1/prepare", request));
-        } catch (NoMajorityException | ReckonException unanswered) {
-            assertThat(unanswered.getMessage()).doesNotContain("internal error");
-            return Optional.empty();
-        }
+        return trial.clients.tryPost("/v1/prepare", request);
     }
 
-    private void watch() {
-        while (!stopped) {
-            trial.clients.requireOpen();
-            List<PipelineRequest> all = trial.clients.sharedRequests();
-            if (!all.isEmpty()) {
-                PipelineRequest request = all.get(all.size() - 1 - random.nextInt(Math.min(LATEST, all.size())));
-                files += pass(trial, request)
-                        .map(found -> found.path("new_files").asInt())
-                        .orElse(0);
-            }
-            Wait.millis(PAUSE_MILLIS);
+    private static int prepareOne(Trial trial, Random random) {
+        List<PipelineRequest> all = trial.clients.sharedRequests();
+        if (all.isEmpty()) {
+            return 0;
         }
-    }
-
-    /** Returns how many files it was told to have stored. */
-    int finish() {
-        stopped = true;
-        Wait.resultOf(done);
-        return files;
+        return pass(trial, all.get(all.size() - 1 - random.nextInt(Math.min(LATEST, all.size()))))
+                .map(found -> found.path("new_files").asInt())
+                .orElse(0);
     }
 }

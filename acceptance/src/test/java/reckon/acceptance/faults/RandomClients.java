@@ -24,19 +24,26 @@ final class RandomClients {
 
     private final Trial trial;
     private final Random random;
+    private final String keyStart;
     /** As their clients were told. The history check holds that against the warehouse. */
     private final Set<String> published = ConcurrentHashMap.newKeySet();
 
     private int latecomers;
 
     RandomClients(Trial trial, Random random) {
+        this(trial, random, "");
+    }
+
+    /** @param keyStart keeps their nights apart from those of other such clients */
+    RandomClients(Trial trial, Random random, String keyStart) {
+        this.keyStart = keyStart;
         this.trial = trial;
         this.random = random;
     }
 
     /** The result fails unless the night is published in the end, or has lost its key to a rival. */
     CompletableFuture<Void> begin(int night) {
-        Job job = Job.of("night-" + night, anyOf(random, Pipeline.overInput()))
+        Job job = Job.of(keyStart + "night-" + night, anyOf(random, Pipeline.overInput()))
                 .planned(anyOf(random, "auto", "auto", "naive"), anyOf(random, "auto", "stream", "keep", "durable"))
                 .numbering(1 + random.nextInt(1000));
         Errand errand = new Errand(job, anyOf(random, Manner.values()), random.nextInt(4000));
@@ -48,7 +55,7 @@ final class RandomClients {
 
     /** A new key, sent first to the coordinator that may still think it leads. It must be published in the end. */
     CompletableFuture<Void> beginLate(Node leader) {
-        Job job = Job.of("late-" + latecomers++, Pipeline.RECEIPTS);
+        Job job = Job.of(keyStart + "late-" + latecomers++, Pipeline.RECEIPTS);
         List<Node> asked = Stream.concat(Stream.of(leader), trial.cluster.followersOf(leader).stream())
                 .toList();
         return inBackground(() -> settle(job, asked))

@@ -112,11 +112,11 @@ final class RandomFaults {
      * Loses one coordinator, and restarts a second. The two that are left must finish the work by themselves, unless that one
      * comes back with an old disk. Only then does the lost one return, perhaps still taking itself for the leader.
      */
-    void leaveTwoToThemselves(Consumer<Node> onOutage, Runnable awaitWork) {
+    void leaveTwoToThemselves(Random dice, Consumer<Node> onOutage, Runnable awaitWork) {
         Node leader = cluster.leader();
-        Wait.millis(random.nextInt(2000));
-        Node lost = random.nextBoolean() ? leader : anyOf(cluster.followersOf(leader));
-        switch (random.nextInt(cluster.network instanceof Namespaces ? 3 : 2)) {
+        Wait.millis(dice.nextInt(2000));
+        Node lost = dice.nextBoolean() ? leader : anyOf(cluster.followersOf(leader), dice);
+        switch (dice.nextInt(cluster.network instanceof Namespaces ? 3 : 2)) {
             case 0 -> faults.kill(List.of(lost));
             case 1 -> faults.pause(List.of(lost));
             // It still reaches the workers, the clients and the warehouse.
@@ -125,9 +125,9 @@ final class RandomFaults {
                 faults.cutOneWay(cluster.followersOf(lost), List.of(lost));
             }
         }
-        Wait.millis(random.nextInt(3000));
-        Node second = anyOf(cluster.followersOf(lost));
-        boolean oldDisk = random.nextInt(4) == 0;
+        Wait.millis(dice.nextInt(3000));
+        Node second = anyOf(cluster.followersOf(lost), dice);
+        boolean oldDisk = dice.nextInt(4) == 0;
         if (oldDisk) {
             faults.rollBack(second);
         } else {
@@ -225,6 +225,10 @@ final class RandomFaults {
     }
 
     private Node anyOf(List<Node> nodes) {
-        return nodes.get(random.nextInt(nodes.size()));
+        return anyOf(nodes, random);
+    }
+
+    private static Node anyOf(List<Node> nodes, Random dice) {
+        return nodes.get(dice.nextInt(nodes.size()));
     }
 }

@@ -10,7 +10,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,28 +57,29 @@ class RandomFaultsTest {
             Tenants.declare(trial);
             Bookkeepers bookkeepers = new Bookkeepers(trial, new Random(seeds.nextLong()));
             DryRuns dryRuns = new DryRuns(trial, new Random(seeds.nextLong()));
-            Preparers preparers = new Preparers(trial, new Random(seeds.nextLong()));
+            Rounds preparers = Preparers.begin(trial, new Random(seeds.nextLong()));
             Tenants tenants = new Tenants(trial, new Random(seeds.nextLong()));
-            StoredWorkFaults spoiler = new StoredWorkFaults(trial, new Random(seeds.nextLong()));
+            Rounds spoiler = StoredWorkFaults.begin(trial, new Random(seeds.nextLong()));
+            Random ofAddedEpisode = new Random(seeds.nextLong());
+            Spills spills = new Spills(trial);
             long calmMillis = 0;
             for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
                 if (first == NIGHT_OF_CHECKPOINTS) {
                     tenants.addCostlyNights();
+                }
+                if (first == NIGHT_WITHOUT_A_PERSON) {
+                    leaveTwoToThemselves(trial, faults, ofAddedEpisode);
                 }
                 List<CompletableFuture<Void>> begun = IntStream.range(
                                 first, Math.min(nights, first + NIGHTS_AN_EPISODE))
                         .mapToObj(clients::begin)
                         .collect(Collectors.toCollection(ArrayList::new));
                 begun.add(dryRuns.begin());
-                Consumer<Node> onOutage = leader -> begun.add(clients.beginLate(leader));
-                if (first == NIGHT_WITHOUT_A_PERSON) {
-                    faults.leaveTwoToThemselves(onOutage, () -> begun.forEach(Wait::resultOf));
-                } else {
-                    faults.episode(onOutage);
-                }
+                faults.episode(leader -> begun.add(clients.beginLate(leader)));
                 long calmAt = trial.history.now();
                 begun.forEach(Wait::resultOf);
                 calmMillis = Math.max(calmMillis, (trial.history.now() - calmAt) / 1000);
+                spills.look();
             }
             tenants.stop();
             SortedMap<Book.Story, Integer> books = bookkeepers.finish();
@@ -91,6 +91,8 @@ class RandomFaultsTest {
             long resumed = tenants.reusedTasks();
             List<Event> events = trial.check();
             assertThat(faults.struck()).isNotEmpty();
+            assertThat(prepared).as("prepared files").isPositive();
+            spills.check();
             System.out.println(ApiJson.MAPPER.writeValueAsString(new Summary(
                     seed,
                     setup,
@@ -104,6 +106,8 @@ class RandomFaultsTest {
                     reused,
                     resumed,
                     spoilt,
+                    spills.ofTasks(),
+                    spills.ofBlocks(),
                     HistoryCheck.jobsOf(events).values().stream()
                             .filter(job -> !job.prefix().isEmpty())
                             .count(),
@@ -116,6 +120,17 @@ class RandomFaultsTest {
                     trial.cluster.gateways.map(FaultyGateways::spoiltRequests).orElse(0),
                     faults.struck())));
         }
+    }
+
+    /** It has nights and dice of its own, so that the random episodes are the same with it and without. */
+    private static void leaveTwoToThemselves(Trial trial, RandomFaults faults, Random random) {
+        RandomClients clients = new RandomClients(trial, new Random(random.nextLong()), "unattended-");
+        List<CompletableFuture<Void>> begun = IntStream.range(0, NIGHTS_AN_EPISODE)
+                .mapToObj(clients::begin)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Runnable awaitWork = () -> begun.forEach(Wait::resultOf);
+        faults.leaveTwoToThemselves(random, leader -> begun.add(clients.beginLate(leader)), awaitWork);
+        awaitWork.run();
     }
 
     private static long sumOverRuns(Trial trial, String field) {
@@ -140,6 +155,8 @@ class RandomFaultsTest {
             long reusedFiles,
             long reusedTasks,
             int spoiltWork,
+            long bytesSpilledByTasks,
+            long bytesSpilledInBlocks,
             long publishedInProjects,
             long runsStruck,
             long keysSentInOutages,

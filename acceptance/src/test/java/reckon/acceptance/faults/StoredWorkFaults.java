@@ -9,7 +9,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import reckon.plan.ReckonException;
@@ -21,36 +20,29 @@ final class StoredWorkFaults {
 
     private final Trial trial;
     private final Random random;
-    private final CompletableFuture<Void> done;
-    private volatile boolean stopped;
     private int spoilt;
 
-    StoredWorkFaults(Trial trial, Random random) {
+    private StoredWorkFaults(Trial trial, Random random) {
         this.trial = trial;
         this.random = random;
-        done = Wait.inBackground(this::work);
     }
 
-    /** Returns how many objects it has spoilt. */
-    int finish() {
-        stopped = true;
-        Wait.resultOf(done);
-        return spoilt;
+    /** The rounds count the objects that they have spoilt. */
+    static Rounds begin(Trial trial, Random random) {
+        return new Rounds(
+                trial, new StoredWorkFaults(trial, random)::spoilSome, () -> random.nextInt(LONGEST_PAUSE_MILLIS));
     }
 
-    private void work() {
-        while (!stopped) {
-            trial.clients.requireOpen();
-            try {
-                objects().stream()
-                        .filter(_ -> random.nextInt(ONE_OBJECT_IN) == 0)
-                        .forEach(object -> object.accept(this::spoil));
-            } catch (ReckonException storeIsAway) {
-                // The next round finds it again.
-            }
-            long next = trial.history.now() + 1000L * random.nextInt(LONGEST_PAUSE_MILLIS);
-            Wait.until("the pause is over", () -> stopped || trial.history.now() > next);
+    private int spoilSome() {
+        spoilt = 0;
+        try {
+            objects().stream()
+                    .filter(_ -> random.nextInt(ONE_OBJECT_IN) == 0)
+                    .forEach(object -> object.accept(this::spoil));
+        } catch (ReckonException storeIsAway) {
+            // The next round finds it again.
         }
+        return spoilt;
     }
 
     private List<Consumer<UnaryOperator<byte[]>>> objects() {

@@ -22,17 +22,24 @@ import tools.jackson.databind.JsonNode;
  * Two projects, each with a token of its own, that work through all episodes. Their books have the same SQL, keys, series, index
  * and shipments as each other's and as those outside, so whatever crosses a border is refused, left out or billed twice. They
  * prepare each delivery before they submit it, and between books they may run costly nights, which have checkpoints.
+ *
+ * <p>While a project has a series or an index, none of that name may begin outside by itself. That beginning is to be met under
+ * faults, so until then the projects bill without either.
  */
 final class Tenants {
     private static final List<String> PROJECTS = List.of("acme", "globex");
     private static final int LATEST_CANCELLATION_MILLIS = 6000;
     private static final int PAUSE_MILLIS = 200;
+    private static final String SERIES = "SHP";
+    /** So that their books with numbers begin at 0, as those outside do. */
+    private static final int FIRST_EARLY_BOOK = 1000;
 
     private final Trial trial;
     private final Deliveries deliveries;
     private final List<CompletableFuture<Void>> loops;
     private final AtomicInteger prepared = new AtomicInteger();
     private final Set<String> costly = ConcurrentHashMap.newKeySet();
+    private final Set<String> billing = ConcurrentHashMap.newKeySet();
     private volatile boolean hasPrepared;
     private volatile boolean hasCostlyNights;
     private volatile boolean stopped;
@@ -56,10 +63,8 @@ final class Tenants {
                 Files.createDirectories(trial.folder.resolve(Deliveries.NAME)).toString(),
                 trial.input.toString(),
                 Bucket.INPUT);
-        startBilling(trial, "");
         for (String project : PROJECTS) {
             var _ = operator.post("/v1/projects/" + project, Map.of("input_roots", roots));
-            startBilling(trial, project + "/");
             JsonNode token = operator.post("/v1/tokens/" + project, Map.of("role", "operator", "project", project));
             Credentials own = credentialsOf(trial, project);
             PathUtils.copyDirectory(trial.cluster.credentials.folder(), own.folder());
@@ -68,11 +73,18 @@ final class Tenants {
         }
     }
 
-    private static void startBilling(Trial trial, String prefix) {
-        Client operator = trial.cluster.client(Wait.LIMIT);
-        trial.history.add(new Event.Asked(trial.history.now(), "series start " + prefix + "SHP"));
-        var _ = operator.post("/v1/series/" + Shelves.folderOf(prefix) + "SHP", Map.of("last", 0));
-        var _ = operator.post("/v1/indexes/" + Shelves.folderOf(prefix) + "billed_shipments/start", Map.of());
+    /** Whatever fault is under way. An answer may be lost, so each command may come twice. */
+    private void startBilling(String prefix) {
+        trial.history.add(new Event.Asked(trial.history.now(), "series start " + prefix + SERIES));
+        insist("/v1/series/" + Shelves.folderOf(prefix) + SERIES, Map.of("last", 0));
+        insist("/v1/indexes/" + Shelves.folderOf(prefix) + "billed_shipments/start", Map.of());
+    }
+
+    private void insist(String path, Object body) {
+        Wait.until(path + " is confirmed", () -> {
+            trial.clients.requireOpen();
+            return trial.clients.tryPost(path, body).isPresent();
+        });
     }
 
     private static Credentials credentialsOf(Trial trial, String project) {
@@ -83,8 +95,11 @@ final class Tenants {
         hasCostlyNights = true;
     }
 
-    /** They send no further job, even in the middle of a book. */
+    /** Once each has sent a job with the names that are in use outside, they send no further one, even in the middle of a book. */
     void stop() {
+        Wait.until(
+                "each project bills",
+                () -> billing.size() == PROJECTS.size() || loops.stream().anyMatch(CompletableFuture::isDone));
         stopped = true;
     }
 
@@ -106,8 +121,7 @@ final class Tenants {
     /** How many tasks the last executions of costly nights took from checkpoints. */
     long reusedTasks() {
         return costly.stream()
-                .flatMap(key -> trial.cluster.client(Wait.LIMIT).get(Client.runPath(key) + "/detail").stream())
-                .flatMap(detail -> detail.path("analysis").path("stages").valueStream())
+                .flatMap(key -> trial.cluster.analysisOf(key).path("stages").valueStream())
                 .mapToLong(stage -> stage.path("stored").path("reused_tasks").asLong(0))
                 .sum();
     }
@@ -120,6 +134,12 @@ final class Tenants {
     }
 
     private void work(String prefix, Random random) {
+        for (int number = FIRST_EARLY_BOOK;
+                !trial.cluster.status().path("series").has(SERIES);
+                number++) {
+            new Book(trial, number, random, prefix, deliveries, this::prepare).play(Book.Story.OVERLAP_WITHOUT_NUMBERS);
+        }
+        startBilling(prefix);
         for (int number = 0; number == 0 || !stopped; number++) {
             Book.Story story = Book.Story.values()[random.nextInt(Book.Story.values().length)];
             new Book(trial, number, random, prefix, deliveries, this::prepare).play(story);
@@ -134,7 +154,11 @@ final class Tenants {
         if (job.pipeline() != Pipeline.ROLL_UP) {
             Wait.until("a delivery is prepared", () -> (stopped && hasPrepared) || (pass(job, input) && hasPrepared));
         }
-        return !stopped;
+        boolean goesOn = !stopped;
+        if (job.pipeline() != Pipeline.UNBILLED_WITHOUT_NUMBERS) {
+            billing.add(job.prefix());
+        }
+        return goesOn;
     }
 
     private boolean pass(Job job, Path input) {
