@@ -48,15 +48,18 @@ class PrioritiesTest {
         assertThat(night.timeline).noneMatch(attempt -> attempt.note().contains("gave way"));
     }
 
-    @Test
-    void aHighRunThatIsNotSmallLeavesTheOtherWorkersAlone() {
+    /** The shorter one is small, so it passes in a lane and needs no slot at all. */
+    @ParameterizedTest
+    @CsvSource({"0.5, 0, 0", "1.5, 1, 8"})
+    void aShortHighRunLeavesTheOtherWorkersAlone(double taskSeconds, int leastGiveWay, int mostGiveWay) {
         Simulation busy = cluster(40, 2);
         Submission heavy = busy.submit(twoStages(80, 30), false);
         busy.events.runUntil(() -> false, 10);
-        busy.submit(twoStages(1, 1.5), true, TaskModel.SERIES, HIGH);
+        Submission high = busy.submit(twoStages(1, taskSeconds), true, TaskModel.SERIES, HIGH);
         assertThat(busy.finish(1000)).isTrue();
         assertThat(heavy.timeline.stream().filter(attempt -> attempt.note().contains("gave way")))
-                .hasSizeBetween(1, 8);
+                .hasSizeBetween(leastGiveWay, mostGiveWay);
+        assertThat(high.seconds).as("long before a slot falls free").isBetween(0.0, 10.0);
     }
 
     @ParameterizedTest

@@ -58,7 +58,10 @@ class StandstillTest {
         Scenario night = new Scenario(ClusterModel.of(1, 1, 1), plan.build(), 1)
                 .at(1, s -> s.simulation.submit(s.plan, false))
                 .at(2_000, s -> s.faults.kill(s.leader(), 1));
-        night.simulation.taskFailure = _ -> new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown");
+        night.simulation.taskFailure = job -> {
+            assertThat(job.passes()).as("a task in the lane").isFalse();
+            return new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown");
+        };
 
         assertThat(night.runFor(4_000).run.failures).singleElement().asString().contains("gave up after an hour");
     }
@@ -75,6 +78,7 @@ class StandstillTest {
         List<String> runs = new ArrayList<>();
         night.simulation.taskFailure = job -> {
             runs.add(job.run());
+            assertThat(job.passes()).as("a task in the lane").isFalse();
             return job.run().equals(runs.getFirst())
                     ? new ReckonException(ReckonException.Kind.THROTTLED, "SlowDown")
                     : null;
@@ -88,6 +92,9 @@ class StandstillTest {
         var doomed = night.simulation.submit(night.plan, true);
 
         assertThat(night.simulation.finish(4_500)).isTrue();
+        assertThat(night.simulation.events.seconds())
+                .as("the hour, which has stood still for most of the wait for the slot")
+                .isGreaterThan(4_000);
         assertThat(doomed.failures).singleElement().asString().contains("gave up after an hour");
     }
 }

@@ -17,6 +17,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.ReckonException;
 import reckon.s3.MockStore.Answer;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -115,6 +117,26 @@ class QuickReadsTest {
             assertThat(read(store, OBJECT.resolve("later"), "")).isEqualTo("234");
             assertThat(read(store, OBJECT.resolve("later"), "")).isEqualTo("234");
             assertThat(bySdk).containsExactly(false, true, true, false);
+        }
+    }
+
+    /** Throttling is the one error that says nothing against the request itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {503, 429})
+    void aThrottledReadIsRepeatedWithoutTheSdk(int status) throws IOException {
+        List<Boolean> bySdk = new CopyOnWriteArrayList<>();
+        try (MockStore mock = new MockStore(exchange -> {
+            if (!exchange.getRequestURI().getPath().endsWith("later")) {
+                return BYTES;
+            }
+            bySdk.add(isBySdk(exchange));
+            return bySdk.size() <= 2 ? Answer.error(status, "SlowDown") : BYTES;
+        })) {
+            S3Store store = new S3Store(mock.settings());
+            assertThat(read(store, OBJECT, "")).isEqualTo("234");
+            assertThat(read(store, OBJECT.resolve("later"), "")).isEqualTo("234");
+            assertThat(read(store, OBJECT.resolve("later"), "")).isEqualTo("234");
+            assertThat(bySdk).hasSizeGreaterThanOrEqualTo(4).containsOnly(false);
         }
     }
 

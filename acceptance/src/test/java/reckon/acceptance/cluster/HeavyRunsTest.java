@@ -121,7 +121,9 @@ class HeavyRunsTest {
 
     @Test
     void plansOfWaitingRunsMayExceedTheWorkersHeap() throws IOException {
-        var withoutLanes = Map.of("RECKON_JAVA_OPTIONS", "-Dreckon.smallSeconds=-1");
+        // A new leader could give the slot to the waiting runs.
+        var withoutLanes =
+                Map.of("RECKON_JAVA_OPTIONS", "-Dreckon.smallSeconds=-1 -Dreckon.electionTimeoutMillis=2000");
         try (RunningCluster cluster = RunningCluster.withEnvironment(
                 withoutLanes, folder, "--workers", 1, "--slots", 1, "--worker-memory", "350m")) {
             Client client = new LocalCluster(cluster.dir()).client(Duration.ofMinutes(2));
@@ -139,6 +141,10 @@ class HeavyRunsTest {
                         "CREATE TABLE t AS SELECT substr('%s', i + %d, 9) AS s FROM range(1, 2) t(i)"
                                 .formatted(text, run));
             }
+            assertThat(cluster.status().path("runs").valueStream())
+                    .as("all wait behind the endless one")
+                    .hasSize(runs + 1)
+                    .noneMatch(Client::hasEnded);
             cluster.call("cancel", "endless").expect(0);
             long giveUp = System.nanoTime() + Duration.ofMinutes(5).toNanos();
             for (int run = 0; run < runs; run++) {
