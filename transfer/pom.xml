@@ -48,9 +48,10 @@
               <goal>test-jar</goal>
             </goals>
             <configuration>
-              <!-- The acceptance tests need a lake too. -->
+              <!-- The acceptance tests need a lake and the proxy too. -->
               <includes>
                 <include>reckon/transfer/lake/LocalLake*</include>
+                <include>reckon/transfer/CuttingProxy*</include>
               </includes>
             </configuration>
           </execution>

@@ -6,32 +6,47 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import reckon.testing.LocalPostgres;
 import reckon.transfer.postgres.PostgresUrl;
 
-/** Passes one connection to PostgreSQL, and closes both ends instead of passing one of its answers. */
+/** Passes connections to a server on loopback, and closes both ends of one instead of passing one of its answers. */
 public final class CuttingProxy implements AutoCloseable {
-    private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    private final LocalPostgres database;
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
 
-    /** @param cuts is given the number and the text of each piece that the server sends */
-    public CuttingProxy(LocalPostgres database, BiPredicate<Integer, String> cuts) throws IOException {
-        this.database = database;
-        Thread.startVirtualThread(() -> {
-            try (Socket client = listener.accept();
-                    Socket server = new Socket(InetAddress.getLoopbackAddress(), database.port())) {
-                Thread.startVirtualThread(() -> pass(client, server, (_, _) -> false));
-                pass(server, client, cuts);
+    /** @param cuts is given the text of each piece that the server sends, and its number within the connection */
+    public CuttingProxy(int port, BiPredicate<Integer, String> cuts) throws IOException {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                while (true) {
+                    Socket client = listener.accept();
+                    Thread.ofPlatform().daemon().start(() -> serve(client, port, cuts));
+                }
             } catch (IOException _) {
-                // It was closed unused.
+                // It has been closed.
             }
         });
     }
 
-    public PostgresUrl url() {
-        return urlOf(new LocalPostgres(database.programs(), listener.getLocalPort(), database.name()));
+    private static void serve(Socket client, int port, BiPredicate<Integer, String> cuts) {
+        try (client;
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            Thread.startVirtualThread(() -> pass(client, server, (_, _) -> false));
+            pass(server, client, cuts);
+        } catch (IOException _) {
+            // The client sees its connection end.
+        }
+    }
+
+    public URI uri() {
+        return URI.create("http://127.0.0.1:" + listener.getLocalPort());
+    }
+
+    /** The database as it is reached through this. */
+    public LocalPostgres before(LocalPostgres database) {
+        return new LocalPostgres(database.programs(), listener.getLocalPort(), database.name());
     }
 
     public static PostgresUrl urlOf(LocalPostgres database) {

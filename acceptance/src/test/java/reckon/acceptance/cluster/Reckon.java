@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import reckon.api.ApiJson;
@@ -62,6 +63,10 @@ public final class Reckon {
      * test refuses another's cluster, and none covers for a cluster that would repeat a number.
      */
     public static Result call(ProcessBuilder builder) {
+        return call(builder, _ -> {});
+    }
+
+    static Result call(ProcessBuilder builder, Consumer<Process> onStart) {
         try {
             Path out = Files.createTempFile("reckon", ".out");
             Path err = Files.createTempFile("reckon", ".err");
@@ -73,6 +78,7 @@ public final class Reckon {
                     .redirectError(err.toFile())
                     .start();
             try {
+                onStart.accept(process);
                 assertThat(process.waitFor(10, TimeUnit.MINUTES))
                         .as("%s ends", builder.command())
                         .isTrue();

@@ -141,9 +141,10 @@ class PostgresTargetTest {
             for (; database.psql(COUNTS).equals(List.of("0|0")); step++) {
                 int last = step;
                 // Answers may come in fewer pieces than before, so that of the commit is never let through.
-                try (CuttingProxy proxy =
-                        new CuttingProxy(database, (piece, text) -> piece == last || text.contains("COMMIT\0"))) {
-                    assertThatThrownBy(() -> new PostgresTarget(proxy.url(), null, null).take(parcel))
+                try (CuttingProxy proxy = new CuttingProxy(
+                        database.port(), (piece, text) -> piece == last || text.contains("COMMIT\0"))) {
+                    assertThatThrownBy(() -> new PostgresTarget(CuttingProxy.urlOf(proxy.before(database)), null, null)
+                                    .take(parcel))
                             .isInstanceOfSatisfying(
                                     ReckonException.class,
                                     e -> assertThat(e.kind())

@@ -174,8 +174,9 @@ class ExtractTest {
                 CREATE TABLE t AS SELECT 'row ' || generate_series(1, 50000) AS n""");
 
         assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "failing")).hasMessageContaining("division by zero");
-        try (CuttingProxy proxy = new CuttingProxy(database, (_, text) -> text.contains("row 4000"))) {
-            assertThatThrownBy(() -> new Extract(proxy.url(), List.of("t"), Map.of()).into(place(), UNSEEN))
+        try (CuttingProxy proxy = new CuttingProxy(database.port(), (_, text) -> text.contains("row 4000"))) {
+            assertThatThrownBy(() -> new Extract(CuttingProxy.urlOf(proxy.before(database)), List.of("t"), Map.of())
+                            .into(place(), UNSEEN))
                     .isInstanceOfSatisfying(
                             ReckonException.class,
                             e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.UNREACHABLE));

@@ -195,16 +195,7 @@ class LakeTargetTest {
                         new LakeTarget("iceberg://lake/billing", remote.environment(), () -> store, null));
             }
 
-            Map<String, String> access =
-                    LocalS3.shared().environment(LocalS3.shared().endpoint());
-            assertThat(remote.python("""
-                    lake.properties.update({"s3.endpoint": "%s", "s3.access-key-id": "%s", "s3.secret-access-key": "%s", "s3.region": "us-east-1"})
-                    """.formatted(
-                                            access.get("AWS_ENDPOINT_URL_S3"),
-                                            access.get("AWS_ACCESS_KEY_ID"),
-                                            access.get("AWS_SECRET_ACCESS_KEY"))
-                            + KEYS))
-                    .containsExactly("mon tue", "mon tue");
+            assertThat(remote.python(LocalS3.shared(), KEYS)).containsExactly("mon tue", "mon tue");
         }
     }
 

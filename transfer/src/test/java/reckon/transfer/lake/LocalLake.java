@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.HTTPRequest;
@@ -27,6 +29,7 @@ import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.ee10.servlet.ServletHolder;
 import org.eclipse.jetty.server.Server;
+import reckon.s3.LocalS3;
 import reckon.testing.Tool;
 
 /** Iceberg's own REST catalog on loopback, whose tables pyiceberg makes and reads. */
@@ -34,16 +37,16 @@ public final class LocalLake implements AutoCloseable {
     private static final String TOKEN = "lake-token";
 
     /** One is run before each commit, for as long as there are any. */
-    final Queue<IORunnable> beforeCommits = new ConcurrentLinkedQueue<>();
+    public final Queue<IORunnable> beforeCommits = new ConcurrentLinkedQueue<>();
 
     volatile boolean losesAnswers;
     volatile boolean hasTransactions = true;
 
     private final Path python = Tool.READERS.require();
+    private final InMemoryCatalog catalog = new InMemoryCatalog();
     private final Server server = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
 
     public LocalLake(String warehouse) throws Exception {
-        InMemoryCatalog catalog = new InMemoryCatalog();
         catalog.initialize("lake", Map.of("warehouse", warehouse));
         ServletContextHandler context = new ServletContextHandler();
         context.addServlet(new ServletHolder(new Servlet(new Adapter(catalog))), "/*");
@@ -54,6 +57,18 @@ public final class LocalLake implements AutoCloseable {
     /** By which Reckon knows it as {@code lake}. */
     public Map<String, String> environment() {
         return Map.of("RECKON_CATALOG_LAKE_URI", server.getURI().toString(), "RECKON_CATALOG_LAKE_TOKEN", TOKEN);
+    }
+
+    public int port() {
+        return server.getURI().getPort();
+    }
+
+    /** The run that each of these tables was last given, as the catalog has it. */
+    public synchronized List<String> lastRunsOf(String... tables) {
+        return Stream.of(tables)
+                .map(name -> catalog.loadTable(TableIdentifier.of("billing", name)))
+                .map(table -> table.currentSnapshot().summary().get("reckon.run-key"))
+                .toList();
     }
 
     /** What a script prints. It has {@code pa}, the {@code lake} with the namespace {@code billing}, and {@code table(name)}. */
@@ -73,6 +88,16 @@ public final class LocalLake implements AutoCloseable {
                 .as(String.join("\n", lines))
                 .isZero();
         return lines;
+    }
+
+    /** Likewise, for a lake that lies on this store. */
+    public List<String> python(LocalS3 store, String script) throws IOException {
+        Map<String, String> access = store.environment(store.endpoint());
+        return python(
+                """
+                lake.properties.update({"s3.endpoint": "%s", "s3.access-key-id": "%s", "s3.secret-access-key": "%s", "s3.region": "us-east-1"})
+                """.formatted(store.endpoint(), access.get("AWS_ACCESS_KEY_ID"), access.get("AWS_SECRET_ACCESS_KEY"))
+                        + script);
     }
 
     @Override
@@ -96,7 +121,10 @@ public final class LocalLake implements AutoCloseable {
             if (first != null) {
                 first.run();
             }
-            super.service(request, response);
+            // The servlet commits a transaction table by table.
+            synchronized (LocalLake.this) {
+                super.service(request, response);
+            }
         }
     }
 
