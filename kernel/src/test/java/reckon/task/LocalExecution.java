@@ -191,6 +191,16 @@ public final class LocalExecution implements AutoCloseable {
         }
 
         @Override
+        public boolean isEarly() {
+            return ports.isEarly();
+        }
+
+        @Override
+        public void awaitTurn() {
+            ports.awaitTurn();
+        }
+
+        @Override
         public boolean isCancelled() {
             return false;
         }

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -71,6 +72,8 @@ final class Depots implements AutoCloseable {
         VARIABLE,
         MACRO,
         COLUMN,
+        /** A table is PARTITIONED BY another column. */
+        PARTITIONS,
         ZONE,
         CSV_OPTION,
         PARQUET_OPTION,
@@ -91,6 +94,7 @@ final class Depots implements AutoCloseable {
     }
 
     private final Path folder;
+    private final Function<Path, String> addressOf;
     private final Random random;
     private final Connection database;
     private final SortedMap<String, Integer> versions = new TreeMap<>();
@@ -99,6 +103,7 @@ final class Depots implements AutoCloseable {
     private int leastLeg;
     private int macroLimit = 90;
     private String measure = "cents";
+    private String partitions = "lot";
     private String zone = "UTC";
     private String nothing = "n/a";
     private boolean readsText;
@@ -110,10 +115,13 @@ final class Depots implements AutoCloseable {
     private boolean swaps;
     private boolean readsPath;
     private boolean byName = true;
+    private boolean sumsUp = true;
     private int tolls;
     private int scales;
 
-    Depots(Path folder, Random random) throws IOException, SQLException {
+    /** @param addressOf where runs find the present files of a folder */
+    Depots(Path folder, Function<Path, String> addressOf, Random random) throws IOException, SQLException {
+        this.addressOf = addressOf;
         this.folder = Files.createDirectories(folder);
         this.random = random;
         database = Databases.open(Databases.Settings.reading(List.of(folder)));
@@ -130,11 +138,17 @@ final class Depots implements AutoCloseable {
     }
 
     String rootWithExclusions() {
-        return new Mounts(root.toString(), new TreeMap<>(), excluded.isEmpty() ? List.of() : List.of(excluded)).root();
+        return new Mounts(addressOf.apply(root), new TreeMap<>(), excluded.isEmpty() ? List.of() : List.of(excluded))
+                .root();
     }
 
     Scope scope() {
         return new Scope(project, build, zone);
+    }
+
+    /** Of the table {@code charges}. */
+    String partitions() {
+        return partitions;
     }
 
     String zone() {
@@ -162,11 +176,14 @@ final class Depots implements AutoCloseable {
                 .formatted(
                         swaps ? "b: 'VARCHAR', a: 'VARCHAR'" : "a: 'VARCHAR', b: 'VARCHAR'",
                         readsPath ? "hive_partitioning = false, filename = 'origin'" : "hive_partitioning = true");
+        String values = sumsUp
+                ? "sum(%s) AS amount, max(typeof(tag)) AS tag_type, max(tag::VARCHAR) AS tag"
+                : "%s AS amount, typeof(tag) AS tag_type, tag::VARCHAR AS tag";
         return """
                 CREATE MACRO is_light(kg) AS kg < %d;
-                CREATE TABLE charges AS SELECT id, sum(%s) AS amount, max(typeof(tag)) AS tag_type, max(tag::VARCHAR) AS tag
+                CREATE TABLE charges PARTITIONED BY (%s) AS SELECT id, id %% 3 AS lot, nullif(id %% 2, 0) AS odd, %s
                 FROM read_parquet(%s, union_by_name = %s, binary_as_string = %s)
-                WHERE kind = %d AND leg >= CAST(getvariable('leg') AS INTEGER) AND is_light(kg) GROUP BY id;
+                WHERE kind = %d AND leg >= CAST(getvariable('leg') AS INTEGER) AND is_light(kg) %s;
                 CREATE TABLE remarks AS SELECT id, epoch(seen) AS seen, remark
                 FROM read_csv('remarks.csv', header = true, nullstr = '%s',
                     columns = {id: 'INTEGER', kind: 'INTEGER', seen: 'TIMESTAMPTZ', remark: 'VARCHAR'})
@@ -177,7 +194,18 @@ final class Depots implements AutoCloseable {
                     FROM %s QUALIFY row_number() OVER (PARTITION BY id // 2, leg ORDER BY cents, id) = 1)
                 WHERE kind = 3
                 UNION ALL SELECT count(*), NULL, a || b || origin FROM %s GROUP BY ALL;
-                """.formatted(macroLimit, measure, events, byName, readsText, kind, nothing, weighings, words);
+                """.formatted(
+                        macroLimit,
+                        partitions,
+                        values.formatted(measure),
+                        events,
+                        byName,
+                        readsText,
+                        kind,
+                        sumsUp ? "GROUP BY id" : "",
+                        nothing,
+                        weighings,
+                        words);
     }
 
     /** Only the large file has a right checksum. */
@@ -227,6 +255,7 @@ final class Depots implements AutoCloseable {
             case VARIABLE -> leastLeg = 1 - leastLeg;
             case MACRO -> macroLimit = 140 - macroLimit;
             case COLUMN -> measure = measure.equals("cents") ? "fee" : "cents";
+            case PARTITIONS -> partitions = partitions.equals("lot") ? "odd" : "lot";
             case ZONE -> zone = zone.equals("UTC") ? "Asia/Tokyo" : "UTC";
             case CSV_OPTION -> nothing = nothing.equals("n/a") ? "none" : "n/a";
             case PARQUET_OPTION -> readsText = !readsText;
@@ -246,6 +275,11 @@ final class Depots implements AutoCloseable {
             }
         }
         awaitTick();
+    }
+
+    /** Both shapes have the same stored rows. Only a scan that feeds no aggregate asks for its files before its turn. */
+    void sumUp(boolean wanted) {
+        sumsUp = wanted;
     }
 
     /** Takes away whatever fails a run. */

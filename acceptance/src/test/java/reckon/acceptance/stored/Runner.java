@@ -102,7 +102,8 @@ final class Runner implements RemoteSite, AutoCloseable {
         }
     }
 
-    List<Scanned> run(Depots depots, Shelf shelf, Way way, Path out) {
+    /** @param computing stands around each task that no checkpoint spares */
+    List<Scanned> run(Depots depots, Shelf shelf, Way way, LocalExecution.Shortcut computing, Path out) {
         String root = depots.rootWithExclusions();
         Pipeline bound = admit(depots, shelf, way.batches());
         // As the notes of an earlier plan would, so that its checkpoints are met.
@@ -118,9 +119,11 @@ final class Runner implements RemoteSite, AutoCloseable {
         current = shelf;
         StagePlan plan = Planner.plan(hinted, Statistics.NONE, OPTIONS.withRowsPerTask(way.rowsPerTask()))
                 .plan();
-        LocalExecution.Shortcut shortcut = way.checkpoints()
+        LocalExecution.Shortcut restoring = way.checkpoints()
                 ? new Checkpoints(shelf, plan, root, scratch, restored)
                 : LocalExecution.Shortcut.NONE;
+        LocalExecution.Shortcut shortcut = (stage, task, ports, compute) ->
+                restoring.run(stage, task, ports, own -> computing.run(stage, task, own, compute));
         return execution.run(plan, root, out, depots.zone(), new TreeMap<>(), shortcut).stream()
                 .flatMap(task -> task.report().scans().stream())
                 .toList();

@@ -3,15 +3,19 @@ package reckon.acceptance.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.stored.Depots.Change;
 import reckon.acceptance.stored.Story.Omission;
 import reckon.input.facts.StoredSurveys;
@@ -25,6 +29,7 @@ import reckon.input.store.Store;
 import reckon.plan.Lists;
 import reckon.plan.SourceSpec;
 import reckon.plan.StableScan;
+import reckon.s3.LocalS3;
 import reckon.work.MemoryShelves;
 import reckon.work.Scope;
 import reckon.work.Shelf;
@@ -99,8 +104,7 @@ class StoriesTest {
 
     @Test
     void everyRunEqualsTheReference(@TempDir Path folder) throws IOException, SQLException {
-        long first = Long.getLong("stories.first", 0);
-        for (long seed = first; seed < first + Integer.getInteger("stories.seeds", 1); seed++) {
+        for (long seed : seeds()) {
             try (Story story = new Story(seed, folder.resolve("story-" + seed))) {
                 assertThat(story.tell(List.of(Set.of(), REDUNDANT)))
                         .as("seed " + seed)
@@ -117,6 +121,28 @@ class StoriesTest {
                         .isSubsetOf(Lists.join(Lists.map(NEEDED, Omission::part), List.copyOf(REDUNDANT)));
             }
         }
+    }
+
+    @Test
+    void soItDoesFromABucketWhoseScansFetchEarly(@TempDir Path folder) throws IOException {
+        LocalS3 store = LocalS3.shared();
+        for (long seed : seeds()) {
+            List<String> command = new ArrayList<>(store.wrapper());
+            command.add(Path.of(System.getProperty("java.home"), "bin/java").toString());
+            command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+            command.addAll(List.of("-ea", "-cp", System.getProperty("java.class.path"), BucketStory.class.getName()));
+            command.addAll(List.of(
+                    Long.toString(seed),
+                    folder.resolve("story-" + seed).toString(),
+                    store.newBucket().toString()));
+            Reckon.call(new ProcessBuilder(command)).expect(0);
+        }
+    }
+
+    private static long[] seeds() {
+        long first = Long.getLong("stories.first", 0);
+        return LongStream.range(first, first + Integer.getInteger("stories.seeds", 1))
+                .toArray();
     }
 
     @Test

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -25,9 +28,11 @@ import reckon.acceptance.stored.Runner.Way;
 import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Scanned;
+import reckon.sql.Sql;
 import reckon.sql.database.Databases;
 import reckon.sql.reference.OutputComparison;
 import reckon.sql.reference.ReferenceRun;
+import reckon.task.LocalExecution.Shortcut;
 import reckon.work.MemoryShelves;
 import reckon.work.Shelf;
 
@@ -50,6 +55,7 @@ final class Story implements AutoCloseable {
     private record Outcome(String error, List<String> reads, int reusedFiles) {}
 
     final Set<Class<?>> named = ConcurrentHashMap.newKeySet();
+    final EarlyTasks early;
 
     private final Path outputs;
     private final Random random;
@@ -62,16 +68,22 @@ final class Story implements AutoCloseable {
     private int reusedFiles;
 
     Story(long seed, Path folder) throws IOException, SQLException {
+        this(seed, folder, Path::toString);
+    }
+
+    /** @param addressOf where runs find the present files of a folder. The reference reads the folder itself. */
+    Story(long seed, Path folder, Function<Path, String> addressOf) throws IOException, SQLException {
+        early = new EarlyTasks(new Random(seed));
         outputs = Files.createDirectories(folder).resolve("outputs");
         random = new Random(seed);
-        depots = new Depots(folder.resolve("input"), random);
+        depots = new Depots(folder.resolve("input"), addressOf, random);
         runner = new Runner(Files.createDirectories(folder.resolve("scratch")));
         comparer = Databases.open(Databases.Settings.reading(List.of(folder)));
     }
 
     /**
      * Makes every kind of change once, in the seed's order. After each it may damage the shelves, prepare or lose a node that
-     * prepares, and then it runs, perhaps with checkpoints.
+     * prepares, and then it runs, perhaps with checkpoints. Scans begin early, and more is damaged while they wait.
      *
      * @param shelves what the names of each lack
      * @return what went wrong
@@ -81,6 +93,7 @@ final class Story implements AutoCloseable {
         Collections.shuffle(changes, random);
         List<String> faults = new ArrayList<>();
         for (Change change : Lists.join(List.of(Change.NOTHING), changes)) {
+            depots.sumUp(random.nextBoolean());
             make(change, true);
             long harm = random.nextLong();
             Way way = new Way(
@@ -88,8 +101,11 @@ final class Story implements AutoCloseable {
                     List.of(3000, 7000, 100_000).get(random.nextInt(3)),
                     random.nextBoolean());
             for (Set<String> lacking : shelves) {
-                damage(storeOf(lacking), new Random(harm));
-                faultOf(lacking, way, false).ifPresent(fault -> faults.add(change + " " + lacking + ": " + fault));
+                Random dice = new Random(harm);
+                Runnable damage = () -> damage(storeOf(lacking), dice);
+                damage.run();
+                faultOf(lacking, way, early.whileWaiting(damage), false)
+                        .ifPresent(fault -> faults.add(change + " " + lacking + ": " + fault));
             }
             depots.mend();
         }
@@ -118,10 +134,11 @@ final class Story implements AutoCloseable {
             }
             make(change, change.mayFail());
             boolean mustMiss = change == Change.PROJECT || change == Change.BUILD;
-            backed.forEach(lacking -> faultOf(lacking, way, mustMiss)
+            backed.forEach(lacking -> faultOf(lacking, way, Shortcut.NONE, mustMiss)
                     .ifPresent(fault -> unshown.add(lacking + " is not backed: " + fault)));
             alike.stream()
-                    .filter(each -> faultOf(each.lacking(), way, mustMiss).isEmpty())
+                    .filter(each -> faultOf(each.lacking(), way, Shortcut.NONE, mustMiss)
+                            .isEmpty())
                     .forEach(each -> unshown.add(each + " goes right"));
             depots.mend();
         }
@@ -152,9 +169,9 @@ final class Story implements AutoCloseable {
     }
 
     /** @param mustMiss whether the same rows would be wrong too, as those of another project are */
-    private Optional<String> faultOf(Set<String> lacking, Way way, boolean mustMiss) {
+    private Optional<String> faultOf(Set<String> lacking, Way way, Shortcut computing, boolean mustMiss) {
         Path out = nextOutput();
-        Outcome actual = run(shelfOf(lacking), way, out);
+        Outcome actual = run(shelfOf(lacking), way, computing, out);
         reusedFiles += actual.reusedFiles();
         return mustMiss && actual.reusedFiles() > 0
                 ? Optional.of("it has used the work of others")
@@ -187,8 +204,9 @@ final class Story implements AutoCloseable {
     }
 
     private static void damage(MemoryShelves store, Random harm) {
-        for (String path : List.copyOf(store.objects().keySet())) {
-            byte[] bytes = store.objects().get(path);
+        for (var object : List.copyOf(store.objects().entrySet())) {
+            String path = object.getKey();
+            byte[] bytes = object.getValue();
             switch (harm.nextInt(30)) {
                 case 0 -> store.objects().remove(path);
                 case 1 -> store.objects().put(path, Arrays.copyOf(bytes, harm.nextInt(bytes.length + 1)));
@@ -203,8 +221,12 @@ final class Story implements AutoCloseable {
     }
 
     private Outcome run(Shelf shelf, Way way, Path out) {
+        return run(shelf, way, Shortcut.NONE, out);
+    }
+
+    private Outcome run(Shelf shelf, Way way, Shortcut computing, Path out) {
         try {
-            List<Scanned> scans = runner.run(depots, shelf, way, out);
+            List<Scanned> scans = runner.run(depots, shelf, way, computing, out);
             return new Outcome(
                     "",
                     scans.stream()
@@ -231,9 +253,22 @@ final class Story implements AutoCloseable {
         }
         return OutputComparison.of(comparer, reference, out).differences().stream()
                 .findFirst()
+                .or(() ->
+                        Optional.of("a file has several partitions").filter(_ -> hasMixedFile(out.resolve("charges"))))
                 .or(() -> Optional.of("its record has other versions")
                         .filter(_ ->
                                 !expected.reads().isEmpty() && !expected.reads().equals(actual.reads())));
+    }
+
+    private boolean hasMixedFile(Path table) {
+        String query = "SELECT filename FROM read_parquet(%s) GROUP BY filename HAVING count(DISTINCT [%s]) > 1"
+                .formatted(Sql.literal(table + "/*.parquet"), depots.partitions());
+        try (Statement statement = comparer.createStatement();
+                ResultSet files = statement.executeQuery(query)) {
+            return files.next();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     @Override
