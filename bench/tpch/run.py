@@ -6,6 +6,7 @@ import json
 import math
 import os
 import re
+import shutil
 import statistics
 import subprocess
 import sys
@@ -124,6 +125,7 @@ def on_reckon(work: Workload) -> Iterator[Engine]:
         file = work.scratch / f"{name}.sql"
         file.write_text(work.pipeline(name), encoding="utf-8")
         key = f"{name}-{time.time_ns()}"
+        shutil.rmtree(cluster / "warehouse.work", ignore_errors=True)  # or it would be reused
         status = json.loads(
             call("run", file, "--input", work.data, "--key", key, "--cluster", cluster, "--json")
         )
