@@ -67,14 +67,23 @@ final class PickedRows implements FrameFunction {
             case "lead" -> Optional.of(new Shape(new Edge(Frames.Kind.ROWS, 1), Edge.PARTITION, null));
             default -> Shape.of(windowCall.frame(), window);
         };
-        int sign = call.function().equals("lag") || call.function().equals("last_value") ? -1 : 1;
-        return (arguments.size() > 1 ? Frames.integer(arguments.get(1)) : Optional.of(1L))
-                .filter(count -> count > 0 && count < Integer.MAX_VALUE)
-                .flatMap(count -> shape.map(frames -> new Plan(
+        return nthOf(call).flatMap(nth -> shape.map(frames -> new Plan(
                         frames,
                         rows -> new PickedRows(
-                                rows.argumentsOf(call).arguments(), sign * count.intValue(), windowCall.ignoreNulls()),
+                                rows.argumentsOf(call).arguments(), nth, windowCall.ignoreNulls()),
                         Long.BYTES * (arguments.size() - (windowCall.ignoreNulls() ? 0L : 1L)))));
+    }
+
+    static Optional<Integer> nthOf(AggregateCall call) {
+        int sign = call.function().equals("lag") || call.function().equals("last_value") ? -1 : 1;
+        return (call.arguments().size() > 1 ? Frames.integer(call.arguments().get(1)) : Optional.of(1L))
+                .filter(count -> count > 0 && count < Integer.MAX_VALUE)
+                .map(count -> sign * count.intValue());
+    }
+
+    /** Negative if the frame is too short. */
+    static int pick(int nth, int start, int end) {
+        return Math.abs(nth) > end - start ? NONE : nth > 0 ? start + nth - 1 : end + nth;
     }
 
     @Override
@@ -84,8 +93,8 @@ final class PickedRows implements FrameFunction {
         for (int i = 0; i < picked.length; i++) {
             int start = before == null ? starts[i] : before[starts[i]];
             int end = before == null ? ends[i] : before[ends[i]];
-            int position = nth > 0 ? start + nth - 1 : end + nth;
-            picked[i] = Math.abs(nth) > end - start ? NONE : before == null ? position : present[position];
+            int position = pick(nth, start, end);
+            picked[i] = before == null || position == NONE ? position : present[position];
         }
         row += picked.length;
         Vector found = at(values, picked);
@@ -118,7 +127,7 @@ final class PickedRows implements FrameFunction {
                         Vectors.nullsWhere(codes.length, i -> words.isNull(codes[i])));
     }
 
-    private static Vector orElse(Vector found, int[] picked, Vector otherwise) {
+    static Vector orElse(Vector found, int[] picked, Vector otherwise) {
         int rows = picked.length;
         int[] positions = new int[rows];
         Arrays.setAll(positions, i -> picked[i] == NONE ? rows + i : i);

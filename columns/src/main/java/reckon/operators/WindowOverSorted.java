@@ -56,9 +56,10 @@ public final class WindowOverSorted {
 
     private Optional<FrameFunction.Plan> planOf(WindowCall call) {
         FrameFunction own = streamed.get(call);
+        Optional<FrameFunction.Plan> usual = FrameFunction.of(call, rel);
         return own == null
-                ? FrameFunction.of(call, rel)
-                : Frames.Shape.of(call.frame(), rel).map(shape -> new FrameFunction.Plan(shape, _ -> own, 0));
+                ? usual
+                : usual.map(FrameFunction.Plan::shape).or(() -> Frames.Shape.of(call.frame(), rel)).map(shape -> new FrameFunction.Plan(shape, _ -> own, 0));
     }
 
     public void add(Batch sorted) {

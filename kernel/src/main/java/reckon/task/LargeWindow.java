@@ -15,6 +15,7 @@ import reckon.columns.Batches;
 import reckon.columns.RowSizes;
 import reckon.operators.FrameFunction;
 import reckon.operators.SlidingDistincts;
+import reckon.operators.SlidingPicks;
 import reckon.operators.Window;
 import reckon.operators.WindowOverSorted;
 import reckon.plan.AggregateCall;
@@ -27,7 +28,7 @@ import reckon.plan.WindowCall;
  * of them must then fit. If it does not, the calls that can do so hold one frame at a time.
  */
 record LargeWindow(Task task, SqlOperators sql, Rel.Window rel) {
-    /** The value of a call with an order may be as large as its frame. */
+    /** The value of a call with an order may be as large as its frame, and a picked one far larger than its own row. */
     private static final long BYTES_BESIDE_LARGE_VALUES = 4 << 10;
 
     /** Whether it has calls that only DuckDB has, and can give DuckDB the frames of all those as groups. */
@@ -40,7 +41,7 @@ record LargeWindow(Task task, SqlOperators sql, Rel.Window rel) {
     BatchStream run(BatchStream rows, UnaryOperator<BatchStream> otherwise) {
         HeldRows sorted = new DiskSort(task, rel).sort(rows);
         Predicate<WindowCall> asGroups = call -> FramesAsGroups.suits(call, rel);
-        Predicate<WindowCall> slides = call -> SlidingDistincts.suits(call, rel);
+        Predicate<WindowCall> slides = call -> SlidingDistincts.suits(call, rel) || SlidingPicks.suits(call, rel);
         return over(sorted, asGroups)
                 .or(() -> rel.calls().stream().anyMatch(slides) ? over(sorted, asGroups.or(slides)) : Optional.empty())
                 .orElseGet(() -> Streams.lazy(() -> otherwise.apply(sorted.take())));
@@ -53,7 +54,7 @@ record LargeWindow(Task task, SqlOperators sql, Rel.Window rel) {
         Map<WindowCall, FrameFunction> streamed = new HashMap<>();
         for (WindowCall call : Lists.filter(rel.calls(), streams)) {
             shares.add(task.budget().share());
-            streamed.put(call, streamed(call.call(), sorted, shares.getLast()));
+            streamed.put(call, streamed(call, sorted, shares.getLast()));
         }
         WindowOverSorted window = new WindowOverSorted(rel, streamed);
         BatchStream first = task.whileWanted(sorted.read());
@@ -64,17 +65,21 @@ record LargeWindow(Task task, SqlOperators sql, Rel.Window rel) {
                 return Optional.empty();
             }
         }
-        BatchStream again =
-                Window.supports(rel) ? sorted.read() : RowSizes.cut(sorted.read(), BYTES_BESIDE_LARGE_VALUES);
+        boolean areSmall = streamed.keySet().stream().allMatch(call -> SlidingDistincts.suits(call, rel));
+        BatchStream again = areSmall ? sorted.read() : RowSizes.cut(sorted.read(), BYTES_BESIDE_LARGE_VALUES);
         return Optional.of(Streams.atEnd(window.finish(again), () -> {
             sorted.close();
             shares.forEach(MemoryBudget.Share::release);
         }));
     }
 
-    private FrameFunction streamed(AggregateCall call, HeldRows sorted, MemoryBudget.Share share) {
+    private FrameFunction streamed(WindowCall windowCall, HeldRows sorted, MemoryBudget.Share share) {
+        AggregateCall call = windowCall.call();
         int[] positions = Batches.positions(call.reads(), rel.input().columns());
         Supplier<BatchStream> rows = () -> task.whileWanted(sorted.read(false, positions));
+        if (SlidingPicks.suits(windowCall, rel)) {
+            return new SlidingPicks(windowCall, rows);
+        }
         LongConsumer room = bytes -> {
             if (!share.demand(bytes)) {
                 throw Failures.shortage("one frame of " + call.function() + "() does not fit", "use smaller frames");

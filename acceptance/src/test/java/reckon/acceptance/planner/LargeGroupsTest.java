@@ -80,6 +80,21 @@ class LargeGroupsTest {
         engine.check("CREATE VIEW t AS FROM 't/*.parquet'; CREATE TABLE r AS " + query, InProcess.OPTIONS);
     }
 
+    /** The texts take 160 MB, which neither Java nor DuckDB has for them. */
+    @Test
+    void textsThatDoNotFitArePickedFromTheDisk() {
+        engine.check("""
+                CREATE VIEW t AS SELECT id, id % 9000 = 5 AS k, nullif(id % 3, 0) AS n, name,
+                                        CASE WHEN a > 0 AND id % 4000 > 600 THEN repeat(name, 150) END AS text
+                                 FROM 't/*.parquet' WHERE id < 40000;
+                CREATE TABLE r AS
+                SELECT id, md5(lag(text IGNORE NULLS) OVER w) AS v1, md5(lead(text, 900, name IGNORE NULLS) OVER w) AS v2,
+                       md5(nth_value(text, 3) OVER (w ROWS BETWEEN 5 PRECEDING AND 1 FOLLOWING)) AS v3,
+                       md5(last_value(text IGNORE NULLS) OVER (w RANGE BETWEEN 700 PRECEDING AND 300 PRECEDING)) AS v4,
+                       lag([n], 2) OVER w AS v5, first_value(n IGNORE NULLS) OVER w AS v6, sum(n) OVER w AS v7
+                FROM t WINDOW w AS (PARTITION BY k ORDER BY id)""", InProcess.OPTIONS.asNaive().withRowsPerTask(10_000_000));
+    }
+
     @Test
     void aConstantIsNotSummedInBatches() {
         String sql = "CREATE TABLE r AS SELECT sum(0.1::DOUBLE ORDER BY md5(id::VARCHAR)) AS fees FROM 't/*.parquet'";
