@@ -23,6 +23,9 @@ import reckon.plan.cost.Footprint;
 public final class Aggregation {
     private static final int BATCH_ROWS = 1 << 14;
 
+    /** Of the keys' texts. A larger array would take a whole region of a small heap. */
+    private static final long BATCH_BYTES = 3 << 17;
+
     /** All calls share the count of a group's rows, until they first skip one. */
     private static final class Work {
         final Arguments arguments;
@@ -173,25 +176,28 @@ public final class Aggregation {
                         .sum();
     }
 
-    /** About the most that it takes while it adds so many rows. Its arrays double in turn, and its texts grow by half. */
+    /** About the most that it takes while it adds so many rows. Its arrays double in turn, and the keys' texts stay where they are. */
     public long neededBytes(int rows) {
-        long bytes = sizeInBytes();
+        long textBytes = groups.textBytes();
+        long bytes = sizeInBytes() - textBytes;
         long wanted = (long) groups.size() + rows;
-        return keyPositions.length == 0 || wanted <= groups.capacity()
-                ? bytes * 3 / 2
-                : Math.max(
-                        (long) (Footprint.GROWING_TABLE * (double) bytes),
-                        bytes / Math.max(groups.capacity(), HashSlots.PREFETCHED_ROWS) * wanted);
+        return textBytes
+                + (keyPositions.length == 0 || wanted <= groups.capacity()
+                        ? bytes * 3 / 2
+                        : Math.max(
+                                (long) (Footprint.GROWING_TABLE * (double) bytes),
+                                bytes / Math.max(groups.capacity(), HashSlots.PREFETCHED_ROWS) * wanted));
     }
 
     /** The keys, then the results. */
     public BatchStream finish() {
+        int batchRows = Math.clamp(BATCH_BYTES * groups.size() / Math.max(1, groups.textBytes()), 1, BATCH_ROWS);
         return new BatchStream() {
             private int from;
 
             @Override
             public @Nullable Batch next() {
-                int to = Math.min(groups.size(), from + BATCH_ROWS);
+                int to = Math.min(groups.size(), from + batchRows);
                 Batch batch = from == to ? null : results(from, to);
                 from = to;
                 return batch;
@@ -200,7 +206,6 @@ public final class Aggregation {
     }
 
     private Batch results(int from, int to) {
-
         List<Vector> vectors = new ArrayList<>(groups.keys(from, to));
         for (int work : workOfCall) {
             vectors.add(works.get(work).results(from, to, rowCounts));

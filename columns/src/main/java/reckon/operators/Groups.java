@@ -164,6 +164,10 @@ final class Groups {
         return keys;
     }
 
+    long textBytes() {
+        return Arrays.stream(columns).mapToLong(HeldKeys::textBytes).sum();
+    }
+
     long sizeInBytes() {
         long bytes = slots.sizeInBytes() + codes.sizeInBytes();
         for (int column = 0; column < columns.length; column++) {

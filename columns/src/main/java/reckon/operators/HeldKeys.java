@@ -31,6 +31,11 @@ sealed interface HeldKeys permits HeldKeys.Numbers, TextKeys {
 
     long sizeInBytes();
 
+    /** Of its texts alone. */
+    default long textBytes() {
+        return 0;
+    }
+
     final class Numbers implements HeldKeys {
         /** One part, or the two of a wide number. */
         private final long[][] held;

@@ -1,9 +1,9 @@
 package reckon.operators;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Hashes;
-import reckon.columns.Memory;
 import reckon.columns.Vector;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
@@ -28,9 +28,7 @@ final class TextKeys implements HeldKeys {
     /** One object for all results, so that their readers learn its words once. */
     private @Nullable Bytes stored;
 
-    private byte[] data = new byte[256];
-    private int[] offsets = new int[16];
-    private int size = 1;
+    private final WordStore words = new WordStore();
     private int[] wordOfGroup = {};
 
     private Bytes met = new Bytes(new byte[0], new int[1], null);
@@ -43,6 +41,10 @@ final class TextKeys implements HeldKeys {
     private long rowsOfDictionary;
     private long[] hashOfCode = {};
     private int[] wordOfCode = {};
+
+    TextKeys() {
+        var _ = words.add(met.data(), 0, 0);
+    }
 
     @Override
     public Vector meet(Vector vector, int rows) {
@@ -112,18 +114,7 @@ final class TextKeys implements HeldKeys {
     private int store(int position) {
         stored = null;
         int from = met.offsets()[position];
-        int length = met.offsets()[position + 1] - from;
-        int start = offsets[size];
-        if (length > data.length - Memory.SHORT_COPY_BYTES - start) {
-            long end = (long) start + length + Memory.SHORT_COPY_BYTES;
-            data = Arrays.copyOf(data, Vectors.arrayLength(end + end / 2));
-        }
-        if (size + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-        }
-        Memory.append(met.data(), from, data, start, length);
-        offsets[size + 1] = start + length;
-        return size++;
+        return words.add(met.data(), from, met.offsets()[position + 1] - from);
     }
 
     @Override
@@ -157,35 +148,30 @@ final class TextKeys implements HeldKeys {
     }
 
     private boolean isSame(int word, int position) {
-        int start = offsets[word];
         int from = met.offsets()[position];
-        int length = offsets[word + 1] - start;
-        if (length != met.offsets()[position + 1] - from) {
-            return false;
-        }
-        byte[] other = met.data();
-        if (length < Long.BYTES) {
-            return Memory.getPartialLong(data, start, length) == Memory.getPartialLong(other, from, length);
-        }
-        int last = length - Long.BYTES;
-        return last <= Long.BYTES
-                ? Memory.getLong(data, start) == Memory.getLong(other, from)
-                        && Memory.getLong(data, start + last) == Memory.getLong(other, from + last)
-                : Arrays.equals(data, start, start + length, other, from, from + length);
+        return words.isSame(word, met.data(), from, met.offsets()[position + 1] - from);
     }
 
     @Override
     public Vector values(int from, int to, boolean @Nullable [] ofGroups) {
-        stored = stored == null ? new Bytes(data, offsets, null) : stored;
-        Dictionary coded = new Dictionary(Arrays.copyOfRange(wordOfGroup, from, to), stored, size, ofGroups);
-        return size <= (to - from) / 2 ? coded : Vectors.plain(coded, to - from);
+        int[] own = Arrays.copyOfRange(wordOfGroup, from, to);
+        if (words.size() > own.length / 2) {
+            return words.gather(own, ofGroups);
+        }
+        stored = stored == null ? words.gather(IntStream.range(0, words.size()).toArray(), null) : stored;
+        return new Dictionary(own, stored, words.size(), ofGroups);
+    }
+
+    @Override
+    public long textBytes() {
+        return words.textBytes();
     }
 
     @Override
     public long sizeInBytes() {
-        return data.length
+        return words.sizeInBytes()
                 + firstWords.sizeInBytes()
-                + (long) Integer.BYTES * ((long) offsets.length + wordOfGroup.length + wordOfCode.length)
+                + (long) Integer.BYTES * ((long) wordOfGroup.length + wordOfCode.length)
                 + (long) Long.BYTES * hashOfCode.length;
     }
 }
