@@ -67,10 +67,10 @@ final class PickedRows implements FrameFunction {
             case "lead" -> Optional.of(new Shape(new Edge(Frames.Kind.ROWS, 1), Edge.PARTITION, null));
             default -> Shape.of(windowCall.frame(), window);
         };
-        return nthOf(call).flatMap(nth -> shape.map(frames -> new Plan(
+        return nthOf(call)
+                .flatMap(nth -> shape.map(frames -> new Plan(
                         frames,
-                        rows -> new PickedRows(
-                                rows.argumentsOf(call).arguments(), nth, windowCall.ignoreNulls()),
+                        rows -> new PickedRows(rows.argumentsOf(call).arguments(), nth, windowCall.ignoreNulls()),
                         Long.BYTES * (arguments.size() - (windowCall.ignoreNulls() ? 0L : 1L)))));
     }
 

@@ -59,7 +59,9 @@ public final class WindowOverSorted {
         Optional<FrameFunction.Plan> usual = FrameFunction.of(call, rel);
         return own == null
                 ? usual
-                : usual.map(FrameFunction.Plan::shape).or(() -> Frames.Shape.of(call.frame(), rel)).map(shape -> new FrameFunction.Plan(shape, _ -> own, 0));
+                : usual.map(FrameFunction.Plan::shape)
+                        .or(() -> Frames.Shape.of(call.frame(), rel))
+                        .map(shape -> new FrameFunction.Plan(shape, _ -> own, 0));
     }
 
     public void add(Batch sorted) {

@@ -109,7 +109,11 @@ final class WordStore {
             int end = offsets[words[i - 1] + 1];
             for (int at = start; at < end; at += countInChunk(at, end)) {
                 System.arraycopy(
-                        chunks[at >>> CHUNK_BITS], placeOf(at), data, ends[first] + (at - start), countInChunk(at, end));
+                        chunks[at >>> CHUNK_BITS],
+                        placeOf(at),
+                        data,
+                        ends[first] + (at - start),
+                        countInChunk(at, end));
             }
         }
         return new Bytes(data, ends, nulls);
