@@ -141,7 +141,7 @@ class IncompleteDeliveryTest extends InputFixture {
                 new Sum("b.csv.sha256", "SHA256 (b.csv) = " + SHA + "\n"),
                 new Sum("b.csv.sha256", ("\uFEFF" + SHA.toUpperCase(Locale.ROOT) + "\r\n").getBytes(UTF_16LE)),
                 new Sum("b.csv.md5", DigestUtils.md5Hex(ROWS)),
-                new Sum("SHA256SUMS", DigestUtils.sha256Hex("") + "  gone.csv\r\n" + SHA + " *./b.csv\r\n"),
+                new Sum("SHA256SUMS", DigestUtils.sha256Hex("") + "  gone.pdf\r\n" + SHA + " *./b.csv\r\n"),
                 new Sum("b.csv.md5sum", DigestUtils.md5Hex(ROWS)),
                 new Sum("SHA256SUMS", "SHA256 (b.csv) = " + SHA + "\r\n"),
                 new Sum("sha256sums.txt", SHA + " b.csv\n"),
@@ -165,11 +165,32 @@ class IncompleteDeliveryTest extends InputFixture {
     }
 
     @Test
+    void soIsAListThatNamesAnotherFileOfAFolderThatIsRead() throws IOException {
+        put("SHA256SUMS", SHA + "  in/b.csv\n");
+        for (String glob : List.of("in", "in/*.csv", "**/*.csv")) {
+            assertFails(DATA, () -> read(glob), "in/b.csv is missing", "SHA256SUMS");
+        }
+        assertThat(read("in/a*.csv")).containsExactly("in/a.csv");
+        put("in/b.csv", ROWS);
+        assertThat(read("in")).containsExactly("in/a.csv", "in/b.csv");
+    }
+
+    @Test
+    void aListMayNameOtherFiles() throws IOException {
+        List<String> others =
+                List.of("/sent/in/a.csv", "../old/a.csv", "in/_log.csv", "in/notes.pdf", "in/archived/a.csv");
+        put("SHA256SUMS", String.join("", Lists.map(others, name -> SHA + "  " + name + "\n")));
+        assertThat(read("in")).containsExactly("in/a.csv");
+        assertThat(read("**/*.csv")).containsExactly("in/a.csv");
+    }
+
+    @Test
     void theRepeatOfARunIsStillAnswered() throws IOException {
         put("in/_north.csv", ROWS);
         put("in/_temporary/0/part-1.csv", ROWS);
         put("in/a.csv.sha256", SHA);
         put("in/b.csv.sha256", SHA);
+        put("in/SHA256SUMS", SHA + "  c.csv\n");
         ofEarlierRun = List.of("in/a.csv");
         assertThat(read("in/*.csv")).containsExactly("in/a.csv");
     }

@@ -1,6 +1,7 @@
 package reckon.input.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
@@ -8,7 +9,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -36,11 +40,14 @@ final class ChecksumFiles {
 
     private static final int MOST_BYTES = 64 << 20;
 
-    private record Sent(String path, String checksum) {}
+    private record Sent(String path, String checksum, String by) {}
 
     private final Store store;
     private final Glob glob;
     private final SortedSet<String> paths = new TreeSet<>();
+
+    /** For each file that is named and not found, what names it. */
+    private final SortedMap<String, String> listed = new TreeMap<>();
 
     ChecksumFiles(Store store, Glob glob) {
         this.store = store;
@@ -80,6 +87,9 @@ final class ChecksumFiles {
                 found.computeIfPresent(
                         sent.path(),
                         (_, entry) -> entry.withChecksum(sent.checksum().toLowerCase(Locale.ROOT)));
+                if (!found.containsKey(sent.path())) {
+                    listed.put(sent.path(), sent.by());
+                }
             }
         }
     }
@@ -88,21 +98,25 @@ final class ChecksumFiles {
         return glob.searches(folder) || glob.start().startsWith(folder);
     }
 
-    /** A file that was packed after its checksum was taken is there. Another machine may have one that is not. */
+    /** After {@link #addTo}. A file that was packed after its checksum was taken is there. Another machine may have one that is not. */
     void reportMissing(Map<String, Store.Entry> found, Consumer<Unreadable> onMissing) {
-        for (String path : paths) {
-            subjectOf(path)
-                    .filter(file -> glob.matches(file) && !glob.isForeign(file))
-                    .filter(file -> Stream.of("", ".gz", ".zst").noneMatch(end -> found.containsKey(file + end)))
-                    .ifPresent(file -> onMissing.accept(new Unreadable(
-                            file,
-                            DATA,
-                            "%s is missing, though %s is there. Wait for the file, or delete its checksum."
-                                    .formatted(file, path),
-                            true,
-                            false,
-                            true)));
+        SortedMap<String, String> named = new TreeMap<>(listed);
+        if (!named.isEmpty()) {
+            // A list may also cover folders that are archived, or that a filter would rule out.
+            Set<String> folders =
+                    found.keySet().stream().map(Leftovers::folderOf).collect(toSet());
+            named.keySet().removeIf(file -> !folders.contains(Leftovers.folderOf(file)));
         }
+        paths.forEach(path -> subjectOf(path).ifPresent(file -> named.put(file, path)));
+        named.forEach((file, path) -> {
+            if (glob.matches(file)
+                    && !glob.isForeign(file)
+                    && Stream.of("", ".gz", ".zst").noneMatch(end -> found.containsKey(file + end))) {
+                String refusal = file + " is missing, though its checksum is in " + path
+                        + ". Wait for the file, delete that checksum, or leave the file out with --exclude.";
+                onMissing.accept(new Unreadable(file, DATA, refusal, true, false, true));
+            }
+        });
     }
 
     /** Empty for a list. */
@@ -115,10 +129,10 @@ final class ChecksumFiles {
     private List<Sent> read(String path) {
         String text = store.find(path).map(this::textOf).orElse("");
         return subjectOf(path)
-                .map(file -> DIGITS.matcher(text).results().limit(1).map(sum -> new Sent(file, sum.group(1))))
+                .map(file -> DIGITS.matcher(text).results().limit(1).map(sum -> new Sent(file, sum.group(1), path)))
                 .orElseGet(() -> LINES.stream()
                         .flatMap(form -> form.matcher(text).results())
-                        .map(line -> new Sent(Leftovers.folderOf(path) + line.group("name"), line.group("sum"))))
+                        .map(line -> new Sent(Leftovers.folderOf(path) + line.group("name"), line.group("sum"), path)))
                 .toList();
     }
 

@@ -135,6 +135,7 @@ final class Listing {
     SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
         found.values().removeIf(this::marksFolder);
         Parallel.inSlices(outside, threads, 1, paths -> paths.forEach(explore));
+        checksums.addTo(found);
         // A file that is named in full is the user's own choice.
         if (!found.containsKey(glob.prefix()) && !glob.isSettled()) {
             refuseTables(explore, threads);
@@ -142,7 +143,6 @@ final class Listing {
             leftovers.reportLacking(onForeign);
             checksums.reportMissing(found, onForeign);
         }
-        checksums.addTo(found);
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
             String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))
