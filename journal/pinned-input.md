@@ -72,7 +72,7 @@ Even without a list, a run is refused if a folder that it searches shows that th
 
 None of these refuses the repeat of a published key.
 A list names files by their paths from its own folder, as for `sha256sum -c`. One called `SHA256SUMS`, `SHA512SUMS`, `SHA1SUMS` or `MD5SUMS` counts from any folder
-of the input above them. Only `--expect` makes a whole list binding: a file that `SHA256SUMS` names may be absent. A job that appends to a folder with an old `_SUCCESS` is not seen.
+of the input above them. Only `--expect` made a whole list binding: a file that `SHA256SUMS` named could be absent. A job that appends to a folder with an old `_SUCCESS` is not seen.
 
 Nothing marks the end of a plain CSV file. Unless its size or checksum is listed, a run waits until it has been quiet for 3 s (12 s if its size is a
 multiple of 1 KiB), and fails if a pinned copy has grown or is open for writing at the commit, which waits until it sees one.
