@@ -197,6 +197,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Finding wrong answers](fuzzing.md)
 - [Checking a result that no machine can hold](sharded-check.md)
 - [Checking billing once: stories, a model and old clusters](billing-stories.md)
+- [The changelog's steps, run as a user would](upgrade-steps.md)
 - [Races in the acceptance tests](races-in-acceptance-tests.md)
 - [Tests that depend on timing](tests-that-depend-on-timing.md)
 
