@@ -38,6 +38,7 @@ No entity's invoice numbers had a gap or a repeat, and an old night under a new 
 | 0.15.0 | A run in the private cluster, a carried balance, a repeated hour, a month in a list, and a Parquet column without a type |
 | 0.16.0 | Sums of quotients, of which 19 in 40 were a cent off, and a corrected roll-up |
 | 0.17.0 | `COLUMNS` with a lambda, upgraded to 5cd4c544 |
+| 0.17.0 | A rounded difference from `lag`, and a file that `SHA256SUMS` named and that was missing, upgraded to 835ed71d |
 
 **Steps of 0.16.0 and 0.17.0 on those clusters.** A run that was left open, a start beside the running old release, `current_date` for `now()` under the same index,
 `--allow-stale` for the week's pipeline, `series advance` after both stores were restored, the private cluster by its folder, `--exclude`, `--without reuse`, deleting the stored work,
@@ -73,7 +74,7 @@ a project's series and index, a failed bare check, a namespace made anew, `token
 
 The lists of fixes went, since a user does nothing about them and the commits have them. So did steps that say "nothing", and those that a later release has overtaken.
 The largest of those were the rules for `--again` of 0.3.0 to 0.8.0, which unique indexes replaced. Their second bills are now one row, since an adoption lists them all.
-Deleting the old releases whole would have left 3,000 words, but their ledgers open, so their users need their steps. About 9,800 remain. a1dc032c has the long form.
+Deleting the old releases whole would have left 3,000 words, but their ledgers open, so their users need their steps. Under 10,000 remain. a1dc032c has the long form.
 
 ## The archive
 
