@@ -96,8 +96,11 @@ class Bench:
                         print(f"{case.name:18} DuckDB ran out of memory")
                     ours.append(self.reckon(cluster, case))
                 self.medians[case.name] = median(ours)
-                sent = sum(edge["bytes"] for edge in analysis(cluster, ours[-1])["edges"])
-                writes = max(timing.usage.written_bytes for timing in ours) / sent
+                found = analysis(cluster, ours[-1])
+                sent = sum(edge["bytes"] for edge in found["edges"])
+                # Linux counts no bytes that are written to a folder in memory.
+                written = [timing.usage.written_bytes for timing in ours]
+                writes = max(found["scratch"]["written_bytes"], *written) / sent
                 print(f"{case.name:18} Reckon {describe(ours)}")
                 print(f"{'':18} {sent / 1e9:.2f} GB exchanged, written {writes:.2f} times")
                 if theirs:
