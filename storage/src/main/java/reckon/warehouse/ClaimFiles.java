@@ -44,8 +44,11 @@ public final class ClaimFiles {
      * @param staged its files, where they are now
      */
     Publication takeFrom(Publication publication, List<OutputFile> staged) {
-        Lists.grouped(Lists.filter(staged, file -> Claims.isTable(file.table())), OutputFile::table)
-                .forEach(files -> keep(Claims.folderOf(files), files));
+        var _ = Requests.forEach(
+                Lists.grouped(Lists.filter(staged, file -> Claims.isTable(file.table())), OutputFile::table), files -> {
+                    keep(Claims.folderOf(files), files);
+                    return files;
+                });
         return new Publication(
                 publication.receipt(), Lists.filter(publication.files(), file -> !Claims.isTable(file.table())));
     }
