@@ -22,7 +22,7 @@ public final class SlidingPicks implements FrameFunction {
         private final BatchStream unread;
         private final int argument;
         private final boolean skipsNulls;
-        private Vector values = Batches.empty(List.of(type)).vector(0);
+        private Vector values = Vectors.nulls(type, 0);
         private int rows;
         private int position;
         private int passedRows;
@@ -44,7 +44,7 @@ public final class SlidingPicks implements FrameFunction {
 
         /** @param numbers of values, which never fall, or negative for NULL */
         Vector at(int[] numbers) {
-            List<Batch> found = new ArrayList<>(List.of(Batches.empty(List.of(type))));
+            List<Batch> found = new ArrayList<>(List.of(new Batch(1, List.of(Vectors.nulls(type, 1)))));
             int[] places = new int[numbers.length];
             for (int i = 0; i < numbers.length; i++) {
                 if (numbers[i] >= 0 && (found.size() == 1 || numbers[i] > passedValues)) {
@@ -53,7 +53,7 @@ public final class SlidingPicks implements FrameFunction {
                     }
                     found.add(new Batch(1, List.of(Vectors.gather(values, new int[] {position}, 1))));
                 }
-                places[i] = numbers[i] < 0 ? numbers[i] : found.size() - 2;
+                places[i] = numbers[i] < 0 ? 0 : found.size() - 1;
             }
             return PickedRows.at(Batches.concatenate(found).vector(0), places);
         }

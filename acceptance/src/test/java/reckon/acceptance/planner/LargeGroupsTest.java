@@ -91,7 +91,8 @@ class LargeGroupsTest {
                 SELECT id, md5(lag(text IGNORE NULLS) OVER w) AS v1, md5(lead(text, 900, name IGNORE NULLS) OVER w) AS v2,
                        md5(nth_value(text, 3) OVER (w ROWS BETWEEN 5 PRECEDING AND 1 FOLLOWING)) AS v3,
                        md5(last_value(text IGNORE NULLS) OVER (w RANGE BETWEEN 700 PRECEDING AND 300 PRECEDING)) AS v4,
-                       lag([n], 2) OVER w AS v5, first_value(n IGNORE NULLS) OVER w AS v6, sum(n) OVER w AS v7
+                       lag([n], 2) OVER w AS v5, first_value(n IGNORE NULLS) OVER w AS v6, sum(n) OVER w AS v7,
+                       lead(n, 900) OVER w AS v8
                 FROM t WINDOW w AS (PARTITION BY k ORDER BY id)""", InProcess.OPTIONS.asNaive().withRowsPerTask(10_000_000));
     }
 
