@@ -75,6 +75,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Stored rows and facts, as built](stored-rows.md)
 - [Preparing](preparing.md)
 - [The hard night, prepared](piles.md)
+- [What is left of a close on the slow store](what-is-left-of-a-close.md)
 - [Rows stored by partition, and an early dedup](rows-by-partition.md)
 - [What storing costs a run](price-of-storing.md)
 - [A slot's next task fetches while it computes](fetching-ahead.md)
