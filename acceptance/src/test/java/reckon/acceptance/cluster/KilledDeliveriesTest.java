@@ -132,6 +132,7 @@ class KilledDeliveriesTest {
             lake.beforeCommits.add(() -> second.complete(deliver(target, "lake-mon", _ -> false)));
             assertThat(isRepeat(deliver(target, "lake-mon", _ -> false))).isTrue();
             assertThat(isRepeat(second.join())).isFalse();
+            assertThat(second.join().err()).as("the library's log").doesNotContain("CommitReport");
 
             assertThat(killAtEachStep(target, "lake-mon", isOfCommit, () -> lake.lastRunsOf("invoices", "lines")))
                     .isGreaterThan(10);
