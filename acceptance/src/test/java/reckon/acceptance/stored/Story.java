@@ -2,6 +2,7 @@ package reckon.acceptance.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,9 +23,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import reckon.acceptance.stored.Depots.Change;
 import reckon.acceptance.stored.Runner.Way;
+import reckon.input.store.Fingerprint;
 import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Scanned;
@@ -231,7 +235,7 @@ final class Story implements AutoCloseable {
                     "",
                     scans.stream()
                             .flatMap(scan -> scan.reads().stream())
-                            .map((FileRead read) -> read.path() + " " + read.stamp())
+                            .map(read -> versionOf(read, way))
                             .distinct()
                             .sorted()
                             .toList(),
@@ -242,6 +246,22 @@ final class Story implements AutoCloseable {
         } catch (RuntimeException e) {
             return new Outcome(String.valueOf(e.getMessage()), List.of(), 0);
         }
+    }
+
+    /** A checkpoint knows a small file by its bytes. So it may come from an earlier copy, if it has read just the present ones. */
+    private String versionOf(FileRead read, Way way) {
+        return expected.reads().stream()
+                .filter(version -> way.checkpoints() && version.startsWith(read.path() + " ") && hasPresentBytes(read))
+                .findFirst()
+                .orElse(read.path() + " " + read.stamp());
+    }
+
+    private boolean hasPresentBytes(FileRead read) {
+        File file = depots.root().resolve(read.path()).toFile();
+        return file.length() <= Fingerprint.WHOLE_BYTES
+                && read.crc()
+                        == (int) Uncheck.apply(FileUtils::checksum, file, new CRC32C())
+                                .getValue();
     }
 
     private Optional<String> differenceOf(Outcome expected, Outcome actual, Path reference, Path out) {
