@@ -11,14 +11,29 @@ from pathlib import Path
 from typing import Any
 
 COORDINATORS, WORKERS = 3, 4
+OWN_TICKS, TICKS_WITH_ENDED_CHILDREN = slice(11, 13), slice(11, 15)
+
+
+def seconds_in(folder: Path, fields: slice) -> float:
+    ticks = (folder / "stat").read_text().rsplit(")", 1)[1].split()[fields]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def compiler_seconds(pid: int) -> float:
+    """Of one JVM. On two cores it has one thread for each of its compilers, which never ends."""
+    seconds = 0.0
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            if "Compiler" in (thread / "comm").read_text():
+                seconds += seconds_in(thread, OWN_TICKS)
+    return seconds
 
 
 def cpu_seconds(pid: int) -> float:
     """Of the process and all that it has started, living or not."""
     seconds = 0.0
     with suppress(OSError):
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-        seconds += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+        seconds += seconds_in(Path(f"/proc/{pid}"), TICKS_WITH_ENDED_CHILDREN)
     for children in Path(f"/proc/{pid}/task").glob("*/children"):
         with suppress(OSError):
             seconds += sum(cpu_seconds(int(child)) for child in children.read_text().split())
@@ -48,7 +63,8 @@ class Cluster:
         members = ",".join(f"c{n}={address}" for n, address in enumerate(self.coordinators))
         for n, address in enumerate(self.coordinators):
             member = ["--id", f"c{n}", "--members", members, "--dir", self.folder / f"c{n}"]
-            self.call("coordinator", "init", *member, *secrets)
+            if not (self.folder / f"c{n}").exists():
+                self.call("coordinator", "init", *member, *secrets)
             warehouse = ["--warehouse", self.folder / "warehouse"]
             self.spawn(address, cores[WORKERS:], "coordinator", *member, *secrets, *warehouse)
         for n, address in enumerate(self.workers):
@@ -58,10 +74,15 @@ class Cluster:
             self.spawn(address, [cores[n]], "worker", *names, *places, *size, *secrets)
         self.await_workers()
 
+    def stop(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
     def spawn(self, address: str, cores: list[int], *words: object) -> None:
         pinned = ["taskset", "-c", ",".join(map(str, cores)), self.reckon]
         command = [str(word) for word in (*pinned, *words, "--input-root", self.folder / "input")]
-        with (self.folder / f"{address}.log").open("wb") as log:
+        with (self.folder / f"{address}.log").open("ab") as log:
             self.processes[address] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def await_workers(self) -> None:
@@ -98,12 +119,16 @@ class Cluster:
         return dict(answer)
 
     def cpu(self) -> dict[str, float]:
-        """The leader's includes that of its binders."""
+        """The compilers' seconds are also among those of the leader and the followers."""
+        pids = {address: process.pid for address, process in self.processes.items()}
+        leader = seconds_in(Path(f"/proc/{pids[self.leader]}"), OWN_TICKS)
         followers = [one for one in self.coordinators if one != self.leader]
-        groups = {"leader": [self.leader], "followers": followers, "workers": self.workers}
         return {
-            name: sum(cpu_seconds(self.processes[address].pid) for address in addresses)
-            for name, addresses in groups.items()
+            "leader": leader,
+            "binders": cpu_seconds(pids[self.leader]) - leader,
+            "followers": sum(cpu_seconds(pids[one]) for one in followers),
+            "their compilers": sum(compiler_seconds(pids[one]) for one in self.coordinators),
+            "workers": sum(cpu_seconds(pids[one]) for one in self.workers),
         }
 
 
@@ -114,6 +139,4 @@ def started(reckon: Path, folder: Path, first_port: int) -> Iterator[Cluster]:
         cluster.start()
         yield cluster
     finally:
-        for process in cluster.processes.values():
-            process.kill()
-            process.wait()
+        cluster.stop()

@@ -6,6 +6,8 @@
     loop:S      for S seconds, every tenant submits a run as soon as its last is published
     trickle:W   a night alone, and then beside one small run a second; W = 2000 gives tasks of 5 s
     high:W      the same, with small runs of the priority high
+    restart     new processes go on with the history so far
+    newcomers   new tenants without a history take over, on the same processes
 
 DIR must not exist. It needs Linux and DuckDB's Python package.
 """
@@ -89,10 +91,15 @@ def main() -> None:
     subprocess.run([options.reckon, "--version"], check=True)
     with started(options.reckon, folder, options.port) as cluster:
         tenants = Tenants(cluster, count, not options.without_projects)
-        for kind, size in (phase.split(":") for phase in options.phases):
+        for kind, _, size in (phase.partition(":") for phase in options.phases):
             if kind == "days":
                 for day in range(int(size)):
                     all_at_once(f"day {day + 1}", cluster, count, lambda one: [tenants.bill(one)])
+            elif kind == "restart":
+                cluster.stop()
+                cluster.start()
+            elif kind == "newcomers":
+                tenants.take_on(count)
             elif kind == "loop":
                 loop(cluster, tenants, count, int(size))
             else:

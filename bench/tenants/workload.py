@@ -58,22 +58,29 @@ class Tenants:
     """In projects they have one SQL text and a token each. Outside, each needs its own names."""
 
     def __init__(self, cluster: Cluster, count: int, in_projects: bool) -> None:
-        self.cluster = cluster
+        self.cluster, self.in_projects = cluster, in_projects
+        self.billing = range(0)
         self.tokens: dict[int, str] = {}
         self.runs: dict[int, list[Ended]] = defaultdict(list)
-        for tenant in range(count):
+        self.take_on(count)
+
+    def take_on(self, count: int) -> None:
+        """From now on these bill, and the earlier ones rest."""
+        self.billing = range(self.billing.stop, self.billing.stop + count)
+        for tenant in self.billing:
             events = f"SELECT i % {CUSTOMERS} AS cust, i + {tenant} AS v FROM range({ROWS}) t(i)"
             write(events, self.input_of(tenant) / "events.parquet")
-            if in_projects:
+            if self.in_projects:
                 name, roots = f"t{tenant}", [str(self.input_of(tenant))]
-                cluster.post(f"/v1/projects/{name}", {"input_roots": roots})
+                self.cluster.post(f"/v1/projects/{name}", {"input_roots": roots})
                 wish = {"role": "submitter", "project": name}
-                self.tokens[tenant] = cluster.post(f"/v1/tokens/{name}", wish)["token"]
+                self.tokens[tenant] = self.cluster.post(f"/v1/tokens/{name}", wish)["token"]
 
     def input_of(self, tenant: int) -> Path:
         return self.cluster.folder / f"input/t{tenant}"
 
-    def bill(self, tenant: int, priority: str = "normal") -> Ended:
+    def bill(self, place: int, priority: str = "normal") -> Ended:
+        tenant = self.billing[place]
         token, day = self.tokens.get(tenant, ""), f"day{len(self.runs[tenant]) + 1}"
         request: dict[str, object] = {
             "key": f"t{tenant}{'/' if token else '-'}{day}",
