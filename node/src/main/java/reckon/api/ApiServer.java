@@ -73,9 +73,18 @@ public final class ApiServer implements AutoCloseable {
                 Stream.concat(routes.stream(), Stream.of(Doorkeeper.route())).toList();
         relay = new Relay(credentials, membership);
         doorkeeper = new Doorkeeper(credentials.token(), membership, relay);
+        server = listening(address, credentials);
+        server.setExecutor(threads);
+        server.createContext("/", this::serve);
+        server.start();
+    }
+
+    /** Clients can connect to it, and wait until it is started. */
+    static HttpServer listening(Address address, Credentials credentials) throws IOException {
         System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(READING_SECONDS));
         System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MOST_CONNECTIONS));
+        HttpServer server;
         if (Https.isNeeded(address)) {
             HttpsServer secure = HttpsServer.create();
             secure.setHttpsConfigurator(new HttpsConfigurator(Https.server(credentials)));
@@ -89,9 +98,7 @@ public final class ApiServer implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
-        server.setExecutor(threads);
-        server.createContext("/", this::serve);
-        server.start();
+        return server;
     }
 
     @Override

@@ -3,7 +3,9 @@ package reckon.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -148,6 +150,26 @@ class ApiServerTest {
         mayEnd.release(Request.MOST_LARGE + 1);
         assertThat(call("/slow?wait=60&ticket=" + Request.MOST_LARGE, large).status())
                 .isEqualTo(200);
+    }
+
+    /** The JDK lets 50 wait by default, and some systems allow no more than 128. */
+    @Test
+    void aBurstOfClientsWaitsForAServerThatAcceptsNobodyYet(@TempDir Path folder) throws IOException {
+        HttpServer busy = ApiServer.listening(new Address("127.0.0.1", 0), new Credentials(folder));
+        try {
+            for (int client = 1; client <= 120; client++) {
+                // It stays in the server's queue after it is closed.
+                try (Socket link = new Socket()) {
+                    assertThatCode(() -> link.connect(busy.getAddress(), 20_000))
+                            .as("client %d connects", client)
+                            .doesNotThrowAnyException();
+                }
+            }
+        } finally {
+            // Only a server that has run gives its port back.
+            busy.start();
+            busy.stop(0);
+        }
     }
 
     @Test
