@@ -50,7 +50,7 @@ final class Sizing {
      */
     private static final int SLOTS_TO_COME = 128;
 
-    private static final double USUAL_SCAN_TASK_SECONDS = 0.125;
+    private static final double USUAL_SCAN_TASK_SECONDS = 0.25;
     private static final double USUAL_PARTITION_ROWS = 2_000_000;
 
     private static final int MOST_TASKS = 50_000;

@@ -36,7 +36,7 @@ class SizingTest {
     void largeWorkIsCutForWorkersThatHaveYetToComeAndSmallWorkIsNot() {
         assertThat(of(16, 1).scanTasks(3e10, 1500)).isEqualTo(of(128, 1).scanTasks(3e10, 1500));
         assertThat(of(16, 1).partitions(1.5e9, 0)).isEqualTo(of(128, 1).partitions(1.5e9, 0));
-        assertThat(of(8, 1).scanTasks(2e8, 10)).isEqualTo(10 * 8);
+        assertThat(of(8, 1).scanTasks(2e8, 20)).isEqualTo(10 * 8);
         assertThat(of(8, 1).partitions(4e7, 0)).isEqualTo(3 * 8);
     }
 
