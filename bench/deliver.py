@@ -7,10 +7,9 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
-
-import duckdb
 
 HOME = Path(__file__).resolve().parent.parent
 RECKON = HOME / "bin/reckon"
@@ -60,7 +59,9 @@ def publish(folder: Path, rows: int, seed: int) -> None:
     given = ["--input", folder / "input", "--key", "lines", "--cluster", folder / "cluster"]
     words = [str(word) for word in (RECKON, "run", folder / "lines.sql", *given, "--json")]
     output = json.loads(subprocess.check_output(words))["output"]
-    duckdb.sql(f"COPY (FROM '{output}/lines/*.parquet') TO '{folder}/lines.csv' (HEADER false)")
+    copy = f"COPY (FROM '{output}/lines/*.parquet') TO '{folder}/lines.csv' (HEADER false)"
+    # Apart, since Linux counts this process's peak of memory into that of each later child.
+    timed(sys.executable, "-c", "import duckdb, sys; duckdb.sql(sys.argv[1])", copy)
 
 
 def main() -> None:
