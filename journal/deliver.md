@@ -30,6 +30,16 @@ Both tables had the same sum of row hashes, and a repeat took 1.3 s. The server'
 A later measurement had 10.1 million rows of seven columns, from a partitioned table of 47 files, under a load of about 85. psql took 23.0, 24.5 and 24.2 s, and `deliver` 32.0, 28.9 and 30.6 s
 in 370 MB. Those ratios of 1.39, 1.18 and 1.26 are worse, and still within the target of 1.5. The first round's sums of row hashes were equal.
 
+`bench/deliver.py` now repeats that measurement. On a quiet machine of 32 cores, with PostgreSQL 18.6 in memory and a new seed each time, ten million rows of seven columns (741 MB as CSV) took these times. psql always went first.
+
+| psql's `\copy` | 14.8 s | 14.0 s | 14.6 s | 14.1 s | 14.0 s |
+|---|---|---|---|---|---|
+| `deliver` | 17.3 s | 15.1 s | 15.8 s | 14.5 s | 14.7 s |
+| Ratio | 1.17 | 1.07 | 1.08 | 1.03 | 1.05 |
+
+Each pair of tables had the same sum of row hashes. Those runs gave 1.1 to 1.2 GB of memory, which was the script's own: Linux hands a parent's peak on to its child. With that mended, on a busy machine,
+2 million rows took 200 MB and 20 million 463 MB, in one run each. Their ratios were 1.64 and 1.08, since the command's start costs about a second. A run of 30 million rows was cut off by its time limit, and gave no figure.
+
 ## CSV
 
 DuckDB's `PARTITION_BY` names folders in its own way and may write several files for a value, and one query for each value reads the table that often. So each row gets its value in hexadecimal as a first field, and `SplitFiles`
@@ -47,6 +57,13 @@ deals the stream out in one pass. The same ten million rows went into 41 files i
 
 The tests use Iceberg's own REST servlet over its catalog in memory, and pyiceberg makes and reads the tables. That servlet checks all conditions of a transaction and then commits table by table, so the tests show that Reckon
 sends one request, and not that a given catalog is atomic. Once, outside the tests, Spark 4.1 also read a table in buckets and days with decimals of 4, 12 and 20 digits, and gave Python's sums.
+
+## Killing the command
+
+Connections had been cut at each step, but within one process, and only one delivery to PostgreSQL had been killed. `KilledDeliveriesTest` puts a proxy before each of a target's servers, and kills the command instead of passing the nth answer.
+The next attempt gets one answer more. The run is a correction with `--old-rows delete`, which has the most steps: 34 for PostgreSQL, and 24 for a lake on S3. After each kill both tables must have the old run, or both the new one.
+The test also runs two commands at once, and loses a commit's answer to one that lives on. It found no fault. It holds a lock around the catalog's servlet, which would otherwise show half of a transaction.
+Deliveries of CSV are not killed as processes; `PlaceTest` stops them within one.
 
 ## Mistakes
 

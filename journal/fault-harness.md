@@ -524,3 +524,19 @@ cluster leaves `history.jsonl` and its logs in `acceptance/target/faults/`.
 The harness does not cut power: a killed process keeps what it had written. Under random faults its store is one MinIO process, no cut parts a node
 from a gateway, only Parquet is read from S3, and no upload goes in parts. What only hundreds of workers bring about is left to the
 simulator.
+
+### What the projects had taken away
+
+A second reading found that adding projects had weakened the harness in two ways.
+
+- **The series and the index were started before any fault,** also outside the projects, since a name that a project has cannot begin there by itself. Other names for the projects would have lost the check of the border.
+  So the projects now bill without a series or an index until those outside have begun by themselves, and then start their own, under whatever fault is under way. A series at 0 is accepted only after it was asked for.
+- **The episode without a person took the place of the fifth random one.** It now comes before that, with nights and dice of its own.
+
+The harness also counts what published runs spill, and fails if workers of 290 MB spill nothing. Blocks of runs with a durable edge do not count, since they go to disk anyway. All three trials passed.
+
+| Trial | Published, and in projects | Prepared files | Spilled by tasks | Spilled in blocks |
+|---|---|---|---|---|
+| Seed 1, 6 nights, 600 MB | 33, 9 | 64 | 0 | 5 MB |
+| The same with 290 MB | 31, 7 | 39 | 19 MB | 71 MB |
+| Seed 7, 12 nights, 290 MB | 110, 52 | 920 | 158 MB | 496 MB |

@@ -97,3 +97,13 @@ In place of a mutant that stores a sieved scan, `WhatIsStoredTest` asserts that 
 `RandomPipelinesTest` runs its pipelines with one shelf for all, while files are rewritten, added and withdrawn. Of 200 seeds, 194 of the 249 plans read stored rows, and none differed.
 
 The first run on a cluster failed five times in a row, since the encoder of names knew no `Format`. It still refuses unknown classes, because a guess at their equality could give a wrong row.
+
+### Partitions, a bucket and early scans
+
+The stories' main table is now `PARTITIONED BY` a column that changes, and no file may hold two values. Most scans begin before their turn; some never get it, and for others the shelf is damaged while they wait.
+Only a bucket's files are fetched early, so one story reads a copy of its input from MinIO, in a process of its own.
+
+- **The first version fetched nothing early,** which only its own count showed. A scan under an aggregate with keys, or in a step that two others read, takes memory or a slot before it is opened. That costs such scans
+  their head start, and is left as it is. Each step of a story now draws whether its table is aggregated.
+- **Seed 1 failed, and the test was wrong.** A small CSV file was spoilt and mended to the same bytes and time. A checkpoint knows a file of up to 256 KiB by its bytes, so it was rightly used, and its record had the earlier
+  copy's stamp. The story now accepts that only in a run with checkpoints, for such a file, and if the record's CRC is that of the present bytes.
