@@ -133,7 +133,15 @@ public final class Custody {
     }
 
     private Later<Done> survey() {
-        return follow(Survey.take(term));
+        return follow(Survey.take(term).then(this::retakeIfOvertaken));
+    }
+
+    /** The logbook is read first, so what a deposed leader has written meanwhile can show without its entry. */
+    private Later<Survey> retakeIfOvertaken(Survey survey) {
+        Logbook.Entry last = survey.logbook().last();
+        return last != null && term.read(survey::objection).orElse(null) instanceof Standing.Behind
+                ? term.ask(new Request.EndsAt(last)).then(same -> same ? Later.of(survey) : Survey.take(term))
+                : Later.of(survey);
     }
 
     private Later<Done> follow(Later<Survey> taken) {
