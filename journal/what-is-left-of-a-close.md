@@ -34,7 +34,7 @@ These are medians. The parts do not overlap, and the client's own start and end 
 |---|---|---|---|
 | Before the scan | 1.6 | 1.5 | On a new leader, 0.7 to bind, 0.2 for the shelf and 0.3 to plan |
 | The scan | 1.4 | 1.7 | About 400 MB of stored rows and late files, which need 1.0 s of the link |
-| The other stages | 2.2 | 3.1 | Many nights also sorts, checks and writes the claims of three indexes. Writing them holds slots for 10 to 11 s in all. |
+| The other stages | 2.2 | 3.1 | Many nights also sorts, checks and writes the claims of three indexes. |
 | The commit | 0.4 | 1.1 | Making the run visible took 0.17 and 0.85 s |
 
 The limit is the cores, since the bytes need only 1.3 s. Workers and coordinators spent 29 and 36 processor seconds, which are 3.6 and 4.5 s of eight cores. So both closes take 1.6 to 1.7 times their limit.
