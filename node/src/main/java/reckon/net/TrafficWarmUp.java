@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import reckon.peers.Identity;
 import reckon.peers.Role;
+import reckon.protocol.Lag;
 import reckon.protocol.Message;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Report;
@@ -65,7 +66,8 @@ public final class TrafficWarmUp implements Receiver {
             transport.thread().execute(() -> {
                 var _ = transport.send(self, Lane.BULK, blocks, Collections.nCopies(pages, page));
                 if (pages > 3) {
-                    transport.send(self, new Message.FromWorker(self, 1, 1, 1, new Report.Heartbeat(List.of(RUN))));
+                    transport.send(
+                            self, new Message.FromWorker(self, 1, 1, 1, new Report.Heartbeat(List.of(RUN), Lag.NONE)));
                 }
             });
         }

@@ -6,7 +6,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import reckon.exchange.SendQueue.Transfer;
+import reckon.protocol.Lag;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.PeerMessage.Piece;
@@ -26,6 +28,7 @@ final class Outbox {
     private static final long BACK_OFF_MILLIS = 50;
     private static final long LONGEST_BACK_OFF_MILLIS = 400;
     private static final long GIVE_UP_MILLIS = 30_000;
+    private static final long LAGGING_MILLIS = 500;
 
     private record Key(Block block, Errand errand) {}
 
@@ -49,9 +52,17 @@ final class Outbox {
         long sentMillis;
         long resumeMillis;
 
+        /** When its queue last had nothing that is awaited. */
+        long answeredMillis;
+
+        /** When it last had no more than spare copies. */
+        long caughtUpMillis;
+
         Link(String address, long now) {
             this.address = address;
             this.storedMillis = now;
+            this.answeredMillis = now;
+            this.caughtUpMillis = now;
         }
     }
 
@@ -209,6 +220,8 @@ final class Outbox {
 
     void tick() {
         for (Link link : List.copyOf(links.values())) {
+            link.answeredMillis = link.queue.has(Haste.AWAITED) ? link.answeredMillis : run.now();
+            link.caughtUpMillis = link.queue.has(Haste.AHEAD) ? link.caughtUpMillis : run.now();
             run.noteSilence(link.address, quietMillis(link.address));
             boolean isDead = quietMillis(link.address) > GIVE_UP_MILLIS && !run.isMoving(link.address);
             if (link.transfers.isEmpty() || isDead) {
@@ -238,6 +251,20 @@ final class Outbox {
             link.transfers.keySet().forEach(key -> key.block().release());
             link.queue.clear();
         }
+    }
+
+    Lag lag() {
+        return areMostLate(link -> link.answeredMillis)
+                ? Lag.AWAITED
+                : areMostLate(link -> link.caughtUpMillis) ? Lag.BACKLOG : Lag.NONE;
+    }
+
+    /** One late link says nothing of which end is slow. */
+    private boolean areMostLate(ToLongFunction<Link> sinceMillis) {
+        long late = links.values().stream()
+                .filter(link -> run.now() - sinceMillis.applyAsLong(link) > LAGGING_MILLIS)
+                .count();
+        return late > 1 && 2 * late >= run.peerCount() - run.avoided.size();
     }
 
     boolean isSending() {

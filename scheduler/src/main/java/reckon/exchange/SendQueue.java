@@ -72,6 +72,11 @@ final class SendQueue {
         begun = null;
     }
 
+    /** Whether a block waits that has at least this haste. */
+    boolean has(Haste haste) {
+        return !waiting.isEmpty() && waiting.first().haste.compareTo(haste) <= 0;
+    }
+
     boolean isEmpty() {
         return begun == null && waiting.isEmpty();
     }

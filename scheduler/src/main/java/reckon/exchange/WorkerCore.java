@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
+import reckon.protocol.Lag;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
@@ -186,7 +187,7 @@ public final class WorkerCore {
 
     public void tick(long nowMillis) {
         session.setClock(nowMillis);
-        session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet())));
+        session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet()), lag()));
         runs.values().forEach(WorkerRun::tick);
         session.links.tick();
         hangs.tick(slots.executing());
@@ -201,6 +202,10 @@ public final class WorkerCore {
             }
         });
         slots.fill(runs.values());
+    }
+
+    private Lag lag() {
+        return runs.values().stream().map(WorkerRun::lag).max(Lag::compareTo).orElse(Lag.NONE);
     }
 
     /** Takes no new task, hands over what is still needed, and calls {@link WorkerEffects#drained} within the notice. */

@@ -13,6 +13,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.ScratchUse;
 import reckon.plan.TaskReport;
 import reckon.plan.revise.Inheritance;
+import reckon.protocol.Lag;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
@@ -394,6 +395,10 @@ final class WorkerRun {
             outputs.add(result.attempt(), earlier.outputs.of(result.attempt()).inheritedAs(ids));
             replication.inherit(earlier.replication, ids.of(result));
         }
+    }
+
+    Lag lag() {
+        return outbox.lag();
     }
 
     boolean isSending() {

@@ -45,7 +45,7 @@ public sealed interface Report {
         }
     }
 
-    record Heartbeat(List<String> runs) implements Report {}
+    record Heartbeat(List<String> runs, Lag lag) implements Report {}
 
     /** In order, as if each had come by itself. */
     record Several(List<Report> reports) implements Report {}

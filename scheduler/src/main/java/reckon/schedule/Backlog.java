@@ -107,7 +107,7 @@ final class Backlog {
         if (task.machines != null) {
             return task.machines.stream().map(this::machineQueue).toList();
         }
-        return List.of(task.inputBytes < LIGHT_BYTES ? light : heavy);
+        return List.of(task.isHeavy() ? heavy : light);
     }
 
     private NavigableSet<Task> queueOf(Member member) {

@@ -97,7 +97,7 @@ final class Balancer {
                 && attempt.state == State.WAITING
                 && attempt.member.hasQueue()
                 && Speculation.canSpare(attempt.task.attempts)
-                && (attempt.task.inputBytes < Backlog.LIGHT_BYTES
+                && (!attempt.task.isHeavy()
                         || run.now - attempt.assignedMillis >= WorkStealing.moveMillis(attempt.task.cost()));
     }
 

@@ -3,6 +3,7 @@ package reckon.schedule;
 import java.util.List;
 import reckon.exchange.WorkerCore;
 import reckon.plan.Priority;
+import reckon.protocol.Lag;
 import reckon.protocol.RunShape.Peer;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.policy.Heartbeats;
@@ -24,6 +25,9 @@ final class Member {
 
     /** It is about to leave, so it gets no task and is no home. */
     boolean draining;
+
+    /** A slow sender alone has all of its input, so by its tasks it would seem the quickest. */
+    Lag lag = Lag.NONE;
 
     /** The session in which it was told that it may leave. */
     long dismissedSession;

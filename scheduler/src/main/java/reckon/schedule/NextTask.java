@@ -3,6 +3,7 @@ package reckon.schedule;
 import java.util.SortedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reckon.protocol.Lag;
 import reckon.schedule.policy.Cost;
 import reckon.schedule.policy.WorkStealing;
 
@@ -26,7 +27,7 @@ final class NextTask implements WorkStealing.Queued<Task> {
         // Only a few machines have a file. Were its task taken only at the end, they might all be busy by then.
         best = orStolen(best, backlog.onMachine(member.info.machine()), member, true);
         best = orStolen(best, backlog.light(), member, false);
-        if (best != null || !member.hasFreeSlot()) {
+        if (best != null || !member.hasFreeSlot() || member.lag != Lag.NONE) {
             return best;
         }
         Task heavy = mostDelayed(backlog.heavy(), member);

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException.Kind;
+import reckon.protocol.Lag;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape.Spread;
 
@@ -122,14 +123,13 @@ final class Placement {
         fresh.clear();
         for (Task task : offered) {
             Member member = task.queuedAt;
-            boolean isBetterElsewhere =
-                    member != null && member.speed.isSlow() && task.inputBytes < Backlog.LIGHT_BYTES;
+            boolean isBetterElsewhere = member != null && member.speed.isSlow() && !task.isHeavy();
             if (member != null && member.hasFreeSlot() && isOpenTo(member) && !isBetterElsewhere) {
                 assignIfAllowed(backlog.firstOwn(member), member);
             }
         }
         for (Task task : offered) {
-            if (task.queuedAt != null && task.inputBytes < Backlog.LIGHT_BYTES) {
+            if (task.queuedAt != null && !task.isHeavy()) {
                 Member thief = idleFor(task);
                 if (thief != null) {
                     giveOne(thief, false);
@@ -158,7 +158,7 @@ final class Placement {
     /** The fastest idle worker that can run the task, is not known to be slow, and is not running it already. */
     @Nullable
     Member idleFor(Task task) {
-        return idleFor(task, member -> !member.speed.isSlow());
+        return idleFor(task, member -> !member.speed.isSlow() && (member.lag == Lag.NONE || !task.isHeavy()));
     }
 
     @Nullable
@@ -233,7 +233,7 @@ final class Placement {
         Task task = first != null && wouldHoard(first, member)
                 ? backlog.firstOwn(member, other -> !wouldHoard(other, member))
                 : first;
-        if (task == null) {
+        if (task == null || (task.isHeavy() && member.lag == Lag.AWAITED)) {
             return false;
         }
         backlog.remove(task);

@@ -428,6 +428,7 @@ public final class Scheduler {
         public void reported(Member member, Report report) {
             if (report instanceof Report.Heartbeat heartbeat) {
                 member.runs = heartbeat.runs();
+                member.lag = heartbeat.lag();
                 members.answerHeartbeat(member);
                 endLeftOvers(member);
             } else if (report instanceof Report.Draining) {

@@ -117,6 +117,10 @@ final class Task {
         return pinnedOn != null && !pinnedOn.contains(member.info.machine());
     }
 
+    boolean isHeavy() {
+        return inputBytes >= Backlog.LIGHT_BYTES;
+    }
+
     Cost cost() {
         return new Cost(stage.times, StageTimes.Input.USUAL, pullMillis);
     }

@@ -10,6 +10,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
+import reckon.protocol.Lag;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
@@ -97,7 +98,7 @@ final class ScriptedCluster implements Effects {
     void pass(long millis) {
         for (long until = now + millis; now < until; ) {
             now += Scheduler.TICK_MILLIS;
-            sessions.keySet().forEach(worker -> report(worker, new Report.Heartbeat(List.of())));
+            sessions.keySet().forEach(worker -> report(worker, new Report.Heartbeat(List.of(), Lag.NONE)));
             scheduler.tick(now);
         }
     }

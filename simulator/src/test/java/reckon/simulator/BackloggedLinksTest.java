@@ -45,6 +45,21 @@ class BackloggedLinksTest {
         assertThat(firstWaveMillis - scannedMillis).isLessThan(1_000);
     }
 
+    /** The others wait for its blocks, so it is the first to have done its own tasks. */
+    @Test
+    void aSlowSenderTakesNoMoreThanItsShare() {
+        plan.stage(256, 0.3, plan.hash(reader, 256, 6_000_000_000L));
+        Scenario night = night(400e6);
+        night.machine(1).out.bytesPerSecond = 60e6;
+        night.run();
+
+        assertThat(night.timeline().stream()
+                        .filter(attempt -> attempt.stage() == reader && attempt.state() == AttemptView.State.FINISHED)
+                        .filter(attempt -> attempt.worker().equals(night.worker(1).id))
+                        .count())
+                .isLessThanOrEqualTo(256 / WORKERS);
+    }
+
     @Test
     void aSmallStageThatANewLeaderRunsAgainDoesNotWaitForAHandover() {
         Scenario night = night(150e6)

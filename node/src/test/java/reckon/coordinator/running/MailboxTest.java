@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import reckon.protocol.Lag;
 import reckon.protocol.Message;
 import reckon.protocol.Report;
 
@@ -14,7 +15,7 @@ class MailboxTest {
     private final Mailbox mailbox = new Mailbox();
 
     private static Message heartbeat(long sequence) {
-        return new Message.FromWorker("worker", 1, 1, sequence, new Report.Heartbeat(List.of()));
+        return new Message.FromWorker("worker", 1, 1, sequence, new Report.Heartbeat(List.of(), Lag.NONE));
     }
 
     @Test
