@@ -21,7 +21,9 @@ final class Outbox {
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final int MESSAGE_PIECES = 1024;
     private static final int MESSAGES_A_LINK = 2;
-    private static final long WINDOW_BYTES = 8 << 20;
+    private static final long LEAST_WINDOW_BYTES = 8 << 20;
+    /** An ack waits behind all that its worker is fetching, which grows with the slots. */
+    private static final long WINDOW_BYTES_A_SLOT = 4 << 20;
     /** Quiet links may hold so much outside the window, so that a paused worker does not stop the others' blocks. */
     private static final long QUIET_BYTES = 24 << 20;
 
@@ -69,6 +71,7 @@ final class Outbox {
     private final RunContext run;
     private final Map<String, Link> links = new LinkedHashMap<>();
     private final Deque<Link> turns = new ArrayDeque<>();
+    private final long windowBytes;
     private long lastTurn;
     private long lastSequence;
     private long flightBytes;
@@ -76,6 +79,7 @@ final class Outbox {
 
     Outbox(RunContext run) {
         this.run = run;
+        this.windowBytes = Math.max(LEAST_WINDOW_BYTES, WINDOW_BYTES_A_SLOT * run.session.worker.slots());
         // A worker that restarts at the same address must not take the acks of its last life for its own.
         this.lastSequence = run.session.id() << 32;
     }
@@ -100,7 +104,7 @@ final class Outbox {
     }
 
     void flush() {
-        while (!turns.isEmpty() && flightBytes - Math.min(quietBytes, QUIET_BYTES) < WINDOW_BYTES) {
+        while (!turns.isEmpty() && flightBytes - Math.min(quietBytes, QUIET_BYTES) < windowBytes) {
             Link link = turns.remove();
             link.inTurn = false;
             if (canSend(link)) {
