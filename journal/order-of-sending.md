@@ -44,7 +44,7 @@ On the worst night a quarter of the workers are destroyed after 6 s, a quarter g
 **The gain is there only while links have a backlog.** In one worst night at 200 MB/s, the dedup's first task began 9.4 s after the scan's last before the change, and at once after it. The three parts of the order were not timed apart.
 `BackloggedLinksTest` has the first two waits, which took 8.9 and 9.5 s in it and now take under 1.
 
-Of 1,000 random nights under faults, the same one broke a promise before and after, in the commit and not in the exchange. Their times were alike.
+Of 1,000 random nights under faults, the same one broke a promise before and after. That was a fault of the commit, and is mended. Their times were alike.
 
 ## What gained nothing
 
@@ -56,3 +56,30 @@ These were tried on top of the new order, at 300 MB/s, and are a line or two eac
 | A slot is given its next task early if that must pull its input | 27.2, 59.7, 57.8 | |
 | The same for every task with much input | 27.1, 58.9, 58.6 | 31.5, 66.5, 74.7 |
 | A worker with notice pushes to the new homes itself, in place of its heir | 27.2, 59.6, 58.3 | 31.5, 65.8, 67.1 |
+
+## A slow sender looked like the quickest worker
+
+With the new order, the full night closed in 85 s, and in 82 with 0.17.0 on the same machines. Its dedup lasted 30 s with three quarters of the slots free, and the small stages after it 12 s.
+
+One machine of the sixteen lost 30% of its time to its host, and sent about 45 MB/s while its slots were busy. Every other worker's tasks waited for its blocks of the scan, and began in waves ten seconds apart.
+**It alone had all of its input,** since its own blocks need no link. So it was the first to be idle, and did 59 tasks of the dedup where the others did about 30. That kept its cores from sending, and put a double share of the second exchange behind the same link.
+The leader judges a worker by its tasks' times, in which none of this shows.
+
+Now each heartbeat says whether most of the worker's links have had a backlog for half a second, and whether readers wait for it (`Lag`). It must be most, since one slow receiver gives every sender a backlog, and it is just then that stealing helps.
+
+Simulated with 16 workers as above, and with one that sends only 80 MB/s, which needs about 45 s for its equal share. The first two columns are of one night, and the others means of four:
+
+| A task with much input is not given | That night, s | The slow sender's tasks, of 40 that are its share | Calm | Worst | Random |
+|---|---|---|---|---|---|
+| No rule, blocks as made | 116 | 117 | 35.1 | 78.4 | 77.2 |
+| No rule, blocks as needed | 119 | 82 | 31.5 | 66.8 | 66.9 |
+| To a thief for which readers wait | 72 | 62 | | 66.8 | 68.7 |
+| To any worker for which readers wait | 65 | 51 | 31.5 | 66.7 | 66.9 |
+| **Nor to a thief with any backlog** | **61** | 44 | 30.9 | 67.3 | 69.4 |
+
+So the order alone did nothing for this fault, and the rule may cost a night of random faults 2 s. Holding back the scan was not built: when it ended, that machine's backlog was like everyone's.
+
+## The window
+
+In that scan every worker sent about 40 MB/s, and made about 100. That fits a window of 8 MB whose acks wait 200 ms behind the store's bytes, but the wait was not measured. The window is now 4 MB a slot, and 8 MB at least.
+[An earlier try](where-the-time-goes.md#what-we-tried-there-and-what-failed) gained nothing, but it was judged by the dedup, came before fetching ahead, and also let each link hold more, which lengthens the queue at a slow receiver. The simulator's acks wait for no bytes, so only real machines can judge this.

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import reckon.schedule.AttemptView;
 
-/** Four workers scan faster than their links carry, so each has seconds of blocks to send. */
+/** Workers scan faster than links carry, and so have seconds of blocks to send. */
 class BackloggedLinksTest {
     private static final int WORKERS = 4;
 
@@ -47,17 +47,18 @@ class BackloggedLinksTest {
 
     /** The others wait for its blocks, so it is the first to have done its own tasks. */
     @Test
-    void aSlowSenderTakesNoMoreThanItsShare() {
-        plan.stage(256, 0.3, plan.hash(reader, 256, 6_000_000_000L));
-        Scenario night = night(400e6);
-        night.machine(1).out.bytesPerSecond = 60e6;
+    void aSlowSenderIsNotTakenForAQuickWorker() {
+        var twice = new PlanBuilder();
+        int middle = twice.stage(256, 1.4, twice.hash(twice.scan(256, 1, 8, 0), 256, 8_000_000_000L));
+        twice.stage(256, 0.3, twice.hash(middle, 256, 5_600_000_000L));
+        var night = new Scenario(ClusterModel.of(8, 1, 8), twice.build(), 1);
+        night.machine(1).out.bytesPerSecond = 50e6;
         night.run();
 
-        assertThat(night.timeline().stream()
-                        .filter(attempt -> attempt.stage() == reader && attempt.state() == AttemptView.State.FINISHED)
-                        .filter(attempt -> attempt.worker().equals(night.worker(1).id))
-                        .count())
-                .isLessThanOrEqualTo(256 / WORKERS);
+        assertThat(night.timeline())
+                .filteredOn(attempt -> attempt.stage() == middle && attempt.state() == AttemptView.State.FINISHED)
+                .filteredOn(attempt -> attempt.worker().equals(night.worker(1).id))
+                .hasSizeLessThan(256 / 8 * 5 / 4);
     }
 
     @Test
