@@ -98,6 +98,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Storing a task's files](storing-files.md)
 - [Wide rows, and five slow plans](wide-rows.md)
 - [What fills a small worker's heap](small-heaps.md)
+- [Work larger than memory, measured at size](larger-than-memory.md)
 
 ## The exchange and recovery
 

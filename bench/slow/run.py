@@ -97,7 +97,7 @@ def main() -> None:
     parser.add_argument("--passes", type=int, default=3, help="0 only generates")
     parser.add_argument("--worker-memory", default="2g")
     parser.add_argument("--duckdb-memory", default="8GB")
-    parser.add_argument("--scale", type=float, default=1, help="of the rows of wide-rows")
+    parser.add_argument("--scale", type=float, default=1, help="of wide-rows and json-lines")
     parser.add_argument("--timeout", type=int, default=60, help="seconds for each run of Reckon")
     parser.add_argument("--no-duckdb", action="store_true", help="and so check nothing")
     parser.add_argument("--cluster", type=Path, help="a running cluster, in place of a new one")
