@@ -30,6 +30,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [The check for gaps judges the data](gaps-judged-by-data.md)
 - [Reporting every failing check](all-failing-checks.md)
 - [The wrong answers that 0.16.0 left](the-last-wrong-answers.md)
+- [The wrong answers that 0.17.0 left, and what ending them all cost](wrong-answers-in-the-end.md)
 - [Named checks, warnings and stored timelines](named-checks.md)
 - [A query is a trial](queries.md)
 
@@ -253,6 +254,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [What stays open in the input, and the checks of 0.13.0](limits-of-input.md)
 - [The checks of 0.17.0](checks-of-0.17.0.md)
 - [An independent check of 0.17.0](independent-check-of-0.17.0.md)
+- [The checks of 0.18.0](checks-of-0.18.0.md)
 
 ## Overturned
 

@@ -55,7 +55,7 @@ Someone who wrote none of the fixes found the other eleven outdated and ported t
 | `first-worker-back` | It runs without reuse. It held narrowly under load, with 7.9 against 4.1 s and 10.3 against 5.7, where twice is the limit. |
 | `flipped-bit` | `lag` no longer spills in DuckDB, so it has `lead(text, -1)` on 450,000 rows. |
 
-That tester also held 56 rounded forms against exact fractions. A sum with `ORDER BY` or `ALL` was a cent off, and is mended. A `COLUMNS` with a lambda beside a FLOAT is [still open](../docs/known-issues.md):
+That tester also held 56 rounded forms against exact fractions. A sum with `ORDER BY` or `ALL` was a cent off, and is mended. A `COLUMNS` with a lambda beside a FLOAT was [left open](wrong-answers-in-the-end.md):
 its exact form would need that `COLUMNS` twice, which we think DuckDB does not bind. `lag(text IGNORE NULLS)` over 280 MB of long texts ran a worker of 700 MB out of heap, as it does in 0.15.0.
 
 ## The slow store and many tenants
