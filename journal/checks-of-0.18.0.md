@@ -13,7 +13,8 @@ The other eleven are [those that 0.17.0 had outdated](checks-of-0.17.0.md#the-sc
 
 - `first-worker-back` could not tell in two tries at a load of about 65, since its 16 workers did not come back together. Nor could the original on 0.15.0 at that load. At a load of 11 to 31 it held on `acd96a2b`, with 4.2 s against 3.9, where twice is the limit.
 - Our first port of `reference-differs` expected exit 2 for `_south.csv`. The refusal has exit 1, so the port now takes any refusal that names the file.
-- The port of `codes-merge` covers less than its original, since a report that merges `1.1` and `1.10` is now a stated limit.
+- A second reader found nine ports as strict as their originals. That of `reference-differs` would have passed if the reference failed under `[!_]*.csv`. It now demands exit 0 there, and held on `acd96a2b`.
+- The port of `codes-merge` drops the original's report, as the rule for columns intends. That a report merges `1.1` and `1.10` is a stated limit.
 
 ## The main job
 
