@@ -83,3 +83,7 @@ So the order alone did nothing for this fault, and the rule may cost a night of 
 
 In that scan every worker sent about 40 MB/s, and made about 100. That fits a window of 8 MB whose acks wait 200 ms behind the store's bytes, but the wait was not measured. The window is now 4 MB a slot, and 8 MB at least.
 [An earlier try](where-the-time-goes.md#what-we-tried-there-and-what-failed) gained nothing, but it was judged by the dedup, came before fetching ahead, and also let each link hold more, which lengthens the queue at a slow receiver. The simulator's acks wait for no bytes, so only real machines can judge this.
+
+In the first full night with it, the quick workers sent 110 to 135 MB/s during the scan, and no slow machine did more than its share of the dedup. **That close still took 84 s.** Its leader was new, and took 14 s to admit it.
+One machine lost 60% of its time and was given up, so its part of the scan was done again. And two machines with slow links each held about eight tasks that waited 10 to 18 s for their input, while others were idle at the end.
+That is still open: a task that waits for its input is copied only once it is overdue.

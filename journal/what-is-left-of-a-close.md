@@ -46,3 +46,4 @@ A sixth would be 5.9 s, which is the settlement's time with no claims at all.
 ## What was mended
 
 The store copied the claims of one index after another, each with a look before and a list after. `f5722c37` does the indexes side by side.
+With 40 million events on a busy machine, making the run visible then took 0.36 s in place of 0.74, in one run each. The table's closes were not timed again, and even 0.5 s less would miss the sixth.
