@@ -53,6 +53,24 @@ The two fast paths were not timed apart.
 A `DOUBLE` must also have the digits that were written, which a library's parser does not tell. One corrected division gives the value, and its remainder answers both whether it is the nearest and whether
 the digits are its own. Near a tie, and for an exponent or over 18 decimals, the slow path still decides. So it does for a `TIMESTAMPTZ` without an offset, and for a `UUID` in CSV.
 
+### Wall time on a quiet machine
+
+`taskset -c 24-27 bench/slow/run.py DIR json-lines --passes 4` ran `3d4b9403` and DuckDB 1.5.1 in turn, on four cores of a virtual AMD EPYC whose other cores ran other measurements. The files were in memory.
+Reckon's whole cluster shared those cores, and its time is from submission to publication. The last passes' rows were equal. Each case's first pass is in brackets.
+
+| Seconds | Lines | Reckon | DuckDB |
+|---|---|---|---|
+| Four of nine keys declared and read | 6 million | (5.63), 1.37, 1.34, 1.25 | (1.36), 1.25, 1.38, 1.32 |
+| The same | 24 million | (8.32), 3.69, 2.98, 2.81 | (5.15), 4.17, 4.19, 3.66 |
+| The same | 6,000 | (3.80), 0.28, 0.25, 0.30 | 0.01 |
+| Nine declared and read | 6 million | (1.77), 1.61, 1.65, 1.52 | (1.92), 1.89, 1.93, 1.86 |
+| Nine declared, four read | 6 million | (2.05), 1.75, 1.79, 1.88 | (1.18), 1.25, 1.36, 1.15 |
+| The same | 6,000 | (0.36), 0.39, 0.34, 0.26 | 0.02 |
+
+**Reckon is level or faster where the declared columns are read, and takes 1.4 times as long where five are not.** Of that gap of 0.54 s, 0.3 s is what any run costs. The five unread columns cost Reckon 0.45 s, since it [checks them](#rules-that-were-in-doubt), and DuckDB nothing.
+Without both it would be ahead by 0.2 s. A new cluster's first run takes about 4 s more, and nearly as much on 6,000 lines, so that is not the scan.
+Our limit of 110 s cut off the other two cases at 24 million lines. Packed files were not timed.
+
 ### Avro's speed
 
 The same rows are 497 MB of unpacked Avro. Our DuckDB has no Avro, so only the answers were compared with its own, from Parquet.

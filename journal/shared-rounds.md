@@ -92,3 +92,49 @@ With all of it, one series of 30 days gave the following. All 6,000 runs had the
 
 A cache of bindings was weighed and not built. DuckDB folds a run's variables into its plan, and they differ each day, so it would hardly ever hit.
 One entry of the logbook for the numbers of many runs would save about 3% by the profile. It would matter more on S3, where a publication is three requests in a row.
+
+## Warm-up or history
+
+On a quiet machine 0.17.0 published 388 runs a minute on day 1 and 1,713 on day 30. We guessed at the JVMs' warm-up, but in one series the age of the processes and the length of the history grow together.
+So `bench/tenants` got two phases that part them: `newcomers` and `restart`. It also reads the time of the compilers' threads.
+
+Three clusters of `3d4b9403` ran side by side on a virtual AMD EPYC, each on six cores of its own, with other measurements on the rest. All 19,400 runs had the right rows and numbers.
+The cost is the processor time of the three coordinators and their binders, which share two cores.
+
+| Processes | Tenants | Runs a minute | Cost of a run, ms | Of that, the coordinators' compilers |
+|---|---|---|---|---|
+| New | Day 1 | 379, 420, 435 | 314, 283, 273 | 72, 71, 68 |
+| | Day 2 | 792, 775, 773 | 151, 154, 154 | 28, 32, 31 |
+| | Day 10 | 1,391, 1,376, 1,346 | 85, 87, 87 | 16, 12, 15 |
+| | Day 20 | 1,827, 1,859, 1,933 | 64, 61, 60 | 9, 6, 8 |
+| Warm | Day 30 | 1,963, 2,252, 2,214 | 59, 50, 52 | 8, 4, 4 |
+| Warm | Day 1 of 200 newcomers, in the first and third cluster | 1,472, 1,690 | 79, 70 | 10, 11 |
+| New | A day after 6,000 and 6,200 runs, in the second and third | 374, 441 | 322, 273 | 91, 76 |
+
+**It is warm-up.** A first day on warm processes meets the target, and a long history on new processes is as slow as none. Rate times cost comes to 1.9 to 2.0 cores in every row, so the coordinators' two cores are the limit, and 1,200 a minute needs a cost of 100 ms.
+The clusters stayed above 1,200 from days 9, 9 and 8, which is after 1,400 to 1,600 runs. **Before that the target is missed, also after all coordinators have restarted.** A follower that takes over was not timed.
+The compilers are only a quarter of day 1. The rest of the difference is in the working threads, and we take it for code that is not optimised yet; we did not profile it.
+
+Day 30 costs 0.19 times day 1, which says little. At equal warmth it costs 0.75 and 0.74 times the newcomers' first day, though their ledger held the others' history too.
+On new processes, a day with that history costs 1.14 and 1.00 times day 1. **The first of those is over the aim of 1.1.** Two thirds of its excess is in the followers, and its next day cost 0.84 times day 2.
+
+The tester's own script, without projects, ran once beside them: 373 a minute on day 1, over 1,200 from day 11, 1,738 on day 24 and 1,323 on day 30. We do not know why its last two days were slower.
+Its judging thread took 1.7 s on day 1, and 0.5 to 0.8 s on each day from day 8. Its `trickle` gave 0.34 s at 99%, and a night of 61 s for 58 s alone. All rows were right.
+
+### Other flags do not help day 1
+
+Each is one run on a machine under a load of about 100.
+
+| The coordinators' flags | Day 1: runs a minute, cost, compilers | Day 2 |
+|---|---|---|
+| As they are | 443, 238, 52 | 593, 190, 32 |
+| Only the quick compiler | 368, 241, 10 | 651, 151, 4 |
+| Less inlining and later optimising, as in workers | 450, 242, 20 | 692, 171, 10 |
+
+What the compilers save on day 1, the other threads spend. Day 2 may gain, but we did not time the warm rate with these flags, so nothing was changed.
+A longer rehearsal would only move the cost: the first eight days take 100 processor seconds or more beyond warm ones, which every start of a cluster would pay.
+
+### The queue of connections
+
+With the JDK's backlog, the 52nd client of a server that accepts nobody cannot connect, and `ApiServerTest` now fails on that. It does not reproduce the reset that we saw.
+None of the five cold bursts of `bench/tenants` above had one, where two of six clusters had before.

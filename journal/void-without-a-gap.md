@@ -53,3 +53,9 @@ A void run has billed nothing, so its night can be submitted under a new key. It
 
 Numbers that someone may have seen are never given out again. So a void run keeps its numbers, and `status` names them, if release
 0.8.0 or an earlier one committed it, if its manifest had already appeared, or if its warehouse was given up with `--accept-loss`.
+
+## A void that a deposed leader finishes
+
+Seed 540 of the simulator, with `auto stored bucket`, asked a sound ledger to recover. A leader was cut off 6 ms into a `void`, and still reached the warehouse.
+Its successor read the logbook before the void's entry was there, and the records after the void's record was. So it saw a void run without an entry, until its next survey 3.5 s later.
+A survey that finds the ledger behind now asks whether the logbook still ends where it did, and is taken once more if not. That seed is a test, and seeds 300 to 699 pass.
