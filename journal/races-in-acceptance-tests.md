@@ -61,6 +61,12 @@ waits for a file lock of the other. It now polls; we did not run two at once aga
 | `LakeTest` | Spark's JVM had no room for more compiled code. Stopping at the first tier, for a quick start, also cuts that room from 240 MB to 48. | Spark, Maven, the fault tests' nodes and a local cluster's coordinators all state the size. Only Spark was seen to fail. |
 | `FaultSchedulesTest`, the leader killed near the end | It held the first task that ended once progress was 95%. Only the last of 25 tasks sees that, and only if the leader has heard of the one before. | It also holds the last task by count. With the progress put out of reach, that caught 12 of 12 runs, each at 96.2%. |
 
+## A longer election timeout for the waiting plans
+
+`HeavyRunsTest.plansOfWaitingRunsMayExceedTheWorkersHeap` has had an election timeout of 2 s, not 0.25 s, since 09f51882. That commit also made it assert that every run
+still waits behind the endless one, without which the plans never pile up. A new leader could give the only slot to the waiting runs, so an election that nobody caused
+would fail that assertion. The test is about a worker's heap and causes no failover. The cost is that it no longer notices if such large plans hold up a leader for between 0.25 and 2 s.
+
 ## CI's time
 
 In a CI of 27.5 minutes, `acceptance` took 989 s. The classes that do not run side by side shared one thread for 869 s of that. Ten others
