@@ -136,10 +136,15 @@ public final class Custody {
         return follow(Survey.take(term).then(this::retakeIfOvertaken));
     }
 
-    /** The logbook is read first, so what a deposed leader has written meanwhile can show without its entry. */
+    /**
+     * The logbook is read first, so what a deposed leader has written meanwhile can show without its entry. A ledger without a
+     * warehouse keeps its survey, since the next might not meet the other's again.
+     */
     private Later<Survey> retakeIfOvertaken(Survey survey) {
         Logbook.Entry last = survey.logbook().last();
-        return last != null && term.read(survey::objection).orElse(null) instanceof Standing.Behind
+        return survey.known() != null
+                        && last != null
+                        && term.read(survey::objection).orElse(null) instanceof Standing.Behind
                 ? term.ask(new Request.EndsAt(last)).then(same -> same ? Later.of(survey) : Survey.take(term))
                 : Later.of(survey);
     }
