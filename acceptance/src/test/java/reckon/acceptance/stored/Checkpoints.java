@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import reckon.checkpoint.StageNames;
 import reckon.plan.Json;
@@ -29,12 +29,12 @@ final class Checkpoints implements LocalExecution.Shortcut {
     private final Shelf shelf;
     private final Path scratch;
     private final List<NamedStage> stages;
-    private final AtomicInteger restored;
+    private final Consumer<TaskReport> onRestored;
 
-    Checkpoints(Shelf shelf, StagePlan plan, String root, Path scratch, AtomicInteger restored) {
+    Checkpoints(Shelf shelf, StagePlan plan, String root, Path scratch, Consumer<TaskReport> onRestored) {
         this.shelf = shelf;
         this.scratch = scratch;
-        this.restored = restored;
+        this.onRestored = onRestored;
         stages = StageNames.of(shelf, plan, root, "run", false);
     }
 
@@ -61,7 +61,7 @@ final class Checkpoints implements LocalExecution.Shortcut {
             }
             return made;
         });
-        found.ifPresent(_ -> restored.incrementAndGet());
+        found.ifPresent(earlier -> onRestored.accept(earlier.report()));
         stored.pages()
                 .forEach(sent -> ports.send(named.outputs().get(sent.output), sent.partition, sent.page, sent.rows));
         return stored.report();

@@ -7,8 +7,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import reckon.input.catalog.Catalog;
@@ -24,12 +26,14 @@ import reckon.input.site.LocalSite;
 import reckon.input.site.RemoteSite;
 import reckon.input.site.SpreadSite;
 import reckon.input.stored.StoredFiles;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Scanned;
 import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
 import reckon.planner.PlanOptions;
 import reckon.planner.Statistics;
 import reckon.planner.driver.Planner;
@@ -57,7 +61,7 @@ final class Runner implements RemoteSite, AutoCloseable {
     private final LocalSite site = new LocalSite();
     private final LocalExecution execution;
     private final AtomicInteger opened = new AtomicInteger();
-    private final AtomicInteger restored = new AtomicInteger();
+    private final Queue<TaskReport> restored = new ConcurrentLinkedQueue<>();
     private volatile Shelf current = Shelf.none();
 
     Runner(Path scratch) {
@@ -120,7 +124,7 @@ final class Runner implements RemoteSite, AutoCloseable {
         StagePlan plan = Planner.plan(hinted, Statistics.NONE, OPTIONS.withRowsPerTask(way.rowsPerTask()))
                 .plan();
         LocalExecution.Shortcut restoring = way.checkpoints()
-                ? new Checkpoints(shelf, plan, root, scratch, restored)
+                ? new Checkpoints(shelf, plan, root, scratch, restored::add)
                 : LocalExecution.Shortcut.NONE;
         LocalExecution.Shortcut shortcut = (stage, task, ports, compute) ->
                 restoring.run(stage, task, ports, own -> computing.run(stage, task, own, compute));
@@ -136,7 +140,16 @@ final class Runner implements RemoteSite, AutoCloseable {
 
     /** The tasks of all runs so far. */
     int restored() {
-        return restored.get();
+        return restored.size();
+    }
+
+    /** Whether this very object came with a checkpoint's report. An equal one that a task has made does not count. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasRestored(FileRead read) {
+        return restored.stream()
+                .flatMap(report -> report.scans().stream())
+                .flatMap(scan -> scan.reads().stream())
+                .anyMatch(any -> any == read);
     }
 
     @Override

@@ -235,7 +235,7 @@ final class Story implements AutoCloseable {
                     "",
                     scans.stream()
                             .flatMap(scan -> scan.reads().stream())
-                            .map(read -> versionOf(read, way))
+                            .map(this::versionOf)
                             .distinct()
                             .sorted()
                             .toList(),
@@ -249,9 +249,10 @@ final class Story implements AutoCloseable {
     }
 
     /** A checkpoint knows a small file by its bytes. So it may come from an earlier copy, if it has read just the present ones. */
-    private String versionOf(FileRead read, Way way) {
+    private String versionOf(FileRead read) {
         return expected.reads().stream()
-                .filter(version -> way.checkpoints() && version.startsWith(read.path() + " ") && hasPresentBytes(read))
+                .filter(version ->
+                        version.startsWith(read.path() + " ") && runner.hasRestored(read) && hasPresentBytes(read))
                 .findFirst()
                 .orElse(read.path() + " " + read.stamp());
     }
