@@ -540,3 +540,7 @@ The harness also counts what published runs spill, and fails if workers of 290 M
 | Seed 1, 6 nights, 600 MB | 33, 9 | 64 | 0 | 5 MB |
 | The same with 290 MB | 31, 7 | 39 | 19 MB | 71 MB |
 | Seed 7, 12 nights, 290 MB | 110, 52 | 920 | 158 MB | 496 MB |
+
+A further reading found that the projects now numbered so late that a trial could pass although no fault had met their numbers. That was so: in seven episodes of seed 7, no run with which `acme` drew numbers of shipments was open when a node was killed, paused or cut off.
+So a trial of more than six nights now adds episodes after its own, until each project has such a run. Meanwhile the projects play only books with numbers, and each ends its book between two episodes. The trial fails if 25 episodes are not enough.
+Seed 9 with 7 nights needed one, and passed. The six nights of the usual test are as they were, and have no such guarantee.

@@ -36,6 +36,9 @@ class RandomFaultsTest {
     private static final int NIGHT_OF_CHECKPOINTS = 6;
     private static final int NIGHT_WITHOUT_A_PERSON = 8;
 
+    /** Two decks of faults or so. It tells a project that cannot number from one that the faults have missed. */
+    private static final int MOST_ADDED_EPISODES = 25;
+
     @TestFactory
     Stream<DynamicTest> noPromiseIsBroken() {
         return IntStream.range(0, Math.ceilDiv(NIGHTS, NIGHTS_A_CLUSTER))
@@ -81,6 +84,7 @@ class RandomFaultsTest {
                 calmMillis = Math.max(calmMillis, (trial.history.now() - calmAt) / 1000);
                 spills.look();
             }
+            int added = nights > NIGHT_OF_CHECKPOINTS ? strikeUntilProjectsNumber(trial, faults, clients, tenants) : 0;
             tenants.stop();
             SortedMap<Book.Story, Integer> books = bookkeepers.finish();
             int tried = dryRuns.check();
@@ -111,7 +115,8 @@ class RandomFaultsTest {
                     HistoryCheck.jobsOf(events).values().stream()
                             .filter(job -> !job.prefix().isEmpty())
                             .count(),
-                    runsStruck(events),
+                    added,
+                    runsStruck(events).size(),
                     keysSentInOutages(events),
                     failures(events),
                     events.size(),
@@ -131,6 +136,24 @@ class RandomFaultsTest {
         Runnable awaitWork = () -> begun.forEach(Wait::resultOf);
         faults.leaveTwoToThemselves(random, leader -> begun.add(clients.beginLate(leader)), awaitWork);
         awaitWork.run();
+    }
+
+    /** The projects number late, so the faults go on until each has drawn numbers with a run that was struck. Returns the episodes. */
+    private static int strikeUntilProjectsNumber(
+            Trial trial, RandomFaults faults, RandomClients clients, Tenants tenants) {
+        tenants.awaitBilling();
+        int added = 0;
+        for (; !tenants.haveNumberedWith(runsStruck(trial.history.events())); added++) {
+            tenants.keepToNumbers();
+            assertThat(added)
+                    .as("episodes until each project numbers under faults")
+                    .isLessThan(MOST_ADDED_EPISODES);
+            List<CompletableFuture<Void>> begun = new ArrayList<>();
+            faults.episode(leader -> begun.add(clients.beginLate(leader)));
+            begun.forEach(Wait::resultOf);
+            tenants.awaitOpenBooks();
+        }
+        return added;
     }
 
     private static long sumOverRuns(Trial trial, String field) {
@@ -158,6 +181,7 @@ class RandomFaultsTest {
             long bytesSpilledByTasks,
             long bytesSpilledInBlocks,
             long publishedInProjects,
+            int episodesAddedForProjects,
             long runsStruck,
             long keysSentInOutages,
             List<String> failures,
@@ -167,8 +191,8 @@ class RandomFaultsTest {
             int spoiltRequests,
             SortedMap<RandomFaults.Kind, Integer> faults) {}
 
-    /** Those that had been admitted, and had not ended, when a node was killed, paused or cut off. */
-    private static long runsStruck(List<Event> events) {
+    /** The ids of those that had been admitted, and had not ended, when a node was killed, paused or cut off. */
+    private static Set<String> runsStruck(List<Event> events) {
         Set<String> open = new HashSet<>();
         Set<String> ended = new HashSet<>();
         Set<String> struck = new HashSet<>();
@@ -181,7 +205,7 @@ class RandomFaultsTest {
                 struck.addAll(open);
             }
         }
-        return struck.size();
+        return struck;
     }
 
     private static long keysSentInOutages(List<Event> events) {

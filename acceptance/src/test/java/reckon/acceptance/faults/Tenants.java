@@ -40,6 +40,10 @@ final class Tenants {
     private final AtomicInteger prepared = new AtomicInteger();
     private final Set<String> costly = ConcurrentHashMap.newKeySet();
     private final Set<String> billing = ConcurrentHashMap.newKeySet();
+    /** The number of each project's present book, by prefix. */
+    private final Map<String, Integer> books = new ConcurrentHashMap<>();
+
+    private volatile boolean keepsToNumbers;
     private volatile boolean hasPrepared;
     private volatile boolean hasCostlyNights;
     private volatile boolean stopped;
@@ -97,10 +101,41 @@ final class Tenants {
 
     /** Once each has sent a job with the names that are in use outside, they send no further one, even in the middle of a book. */
     void stop() {
+        awaitBilling();
+        stopped = true;
+    }
+
+    void awaitBilling() {
         Wait.until(
                 "each project bills",
                 () -> billing.size() == PROJECTS.size() || loops.stream().anyMatch(CompletableFuture::isDone));
-        stopped = true;
+    }
+
+    /** From now on each new book draws numbers, and no costly night comes between two. */
+    void keepToNumbers() {
+        keepsToNumbers = true;
+    }
+
+    /** Returns once each has ended the book that it is playing, or throws what has ended its work. */
+    void awaitOpenBooks() {
+        Map<String, Integer> open = Map.copyOf(books);
+        Wait.until("each project has ended its book", () -> {
+            loops.forEach(loop -> loop.getNow(null));
+            return open.entrySet().stream().noneMatch(books.entrySet()::contains);
+        });
+    }
+
+    /** Whether each has drawn the numbers of shipments with one of those runs. */
+    boolean haveNumberedWith(Set<String> runIds) {
+        List<String> drawn = trial.cluster
+                .status()
+                .path("runs")
+                .valueStream()
+                .map(Event.Run::of)
+                .filter(run -> runIds.contains(run.id()))
+                .flatMap(run -> run.series().keySet().stream())
+                .toList();
+        return PROJECTS.stream().allMatch(project -> drawn.contains(project + "/" + SERIES));
     }
 
     /** Each token must still work, and show just its project's runs. Returns how many files they were told to have prepared. */
@@ -141,9 +176,12 @@ final class Tenants {
         }
         startBilling(prefix);
         for (int number = 0; number == 0 || !stopped; number++) {
-            Book.Story story = Book.Story.values()[random.nextInt(Book.Story.values().length)];
+            books.put(prefix, number);
+            Book.Story story = keepsToNumbers
+                    ? Book.Story.OVERLAP_WITH_NUMBERS
+                    : Book.Story.values()[random.nextInt(Book.Story.values().length)];
             new Book(trial, number, random, prefix, deliveries, this::prepare).play(story);
-            if (hasCostlyNights && !stopped) {
+            if (hasCostlyNights && !keepsToNumbers && !stopped) {
                 weigh(prefix + "costly-" + number, number, random);
             }
         }
