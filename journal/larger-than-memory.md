@@ -4,7 +4,7 @@
 
 ## Method
 
-The commit is `a82e7e5c`. An otherwise idle AMD EPYC of 32 virtual cores ran four measurements at once, each on its own eight cores. They slow each other: DuckDB took 10.2 to 14.8 s for the same TPC-H, depending on its neighbours.
+The commit is `a82e7e5c`, from before large scans were cut into half as many tasks. An otherwise idle AMD EPYC of 32 virtual cores ran four measurements at once, each on its own eight cores. They slow each other: DuckDB took 10.2 to 14.8 s for the same TPC-H, depending on its neighbours.
 All folders were in memory, so a spill waited for no disk. That favours DuckDB, which spills up to twelve times as much.
 
     taskset -c 0-7 python bench/slow/spill.py DIR --parts wide growth                              # 27 million rows
@@ -68,7 +68,7 @@ So a warm cluster takes 1.4 to 1.5 times as long. A slightly earlier build, `a1d
 
 That is 1.2 to 1.3 times DuckDB, and **5 to 6% slower than 0.15.0,** or 45 ms a query. No one cause showed. The look at the shelf takes 3 to 11 ms before the first task, and stored work 1% of the processor time. The rest was not found.
 
-Of the third pass's gap of 3.9 s, about 2.7 pass before the first task: 22 admissions of about 0.12 s, in which seven cores idle. The tasks also do work that DuckDB does not. In a profile of a second pass,
+Of the third pass's gap of 3.9 s, about 2.7 pass before the first task, by arithmetic: 22 admissions of about 0.12 s, in which most cores idle. The tasks also do work that DuckDB does not. In a profile of a second pass on a crowded machine,
 8% went on reading and hashing the bytes that no query wants, [for the run's record](bugs/input-that-nothing-checked.md), 5% on the collector, 5% on the compiler and 11% on the network's threads.
 
 ## Short runs: missed
@@ -80,7 +80,7 @@ Of the third pass's gap of 3.9 s, about 2.7 pass before the first task: 22 admis
 | `above-own-average` | 108, 103, 94 | 100, 110, 99 |
 
 The wait is **not halved.** The 250 ms of the target came from a crowded machine. In three reports binding took 87 to 97 ms, planning 12 to 39, the ledger 6 to 8 and the shelf 2 to 7.
-A profile of the binder on one small statement is flat: DuckDB's own statements and plans take half of it, about a millisecond each. Halving needs the bound pipeline of an earlier run to be kept, or its statements bound side by side. Neither was built.
+A profile of the binder on one small statement is flat: DuckDB's own statements and plans take half of it. Halving needs the bound pipeline of an earlier run to be kept, or its statements bound side by side. Neither was built.
 
 `above-own-average` takes 0.26 s, where 0.15.0 takes 0.39 and DuckDB 0.05. It waits 0.10 s for its first task. Then each of its two scans hashes the row groups that it skips. To let only one scan of a source do that would halve this cost, and was not tried.
 
@@ -93,4 +93,5 @@ A profile of the binder on one small statement is flat: DuckDB's own statements 
 | 4 GB | 9.4, 6.5, 6.4 | 61, 42, 41 | none |
 | 560 MB, the least for four slots | 16.8, 15.3, 14.4 | 99, 86, 80 | 0.68 |
 
-That is **2.3 times,** where the limit is two, and 1.8 in a first run. All tables equalled the reference's.
+That is **2.3 times,** where the limit is two, and 1.8 in a first run. All tables equalled the reference's. The processor time doubles too, so the cause is work and not waiting.
+We suspect the collector, as in `group`, but **that run was not profiled.**
