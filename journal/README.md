@@ -254,6 +254,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [What stays open in the input, and the checks of 0.13.0](limits-of-input.md)
 - [The checks of 0.17.0](checks-of-0.17.0.md)
 - [An independent check of 0.17.0](independent-check-of-0.17.0.md)
+- [An independent check of 0.18.0](independent-check-of-0.18.0.md)
 - [The checks of 0.18.0](checks-of-0.18.0.md)
 
 ## Overturned
