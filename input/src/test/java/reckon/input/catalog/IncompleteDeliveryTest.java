@@ -176,6 +176,14 @@ class IncompleteDeliveryTest extends InputFixture {
     }
 
     @Test
+    void aFileThatWasUnpackedAfterItsChecksumWasTakenIsThere() throws IOException {
+        put("in/SHA256SUMS", SHA + "  a.csv.gz\n" + SHA + "  b.csv.gz\n");
+        assertFails(DATA, () -> read("in"), "in/b.csv.gz is missing");
+        put("in/b.csv", ROWS);
+        assertThat(read("in")).containsExactly("in/a.csv", "in/b.csv");
+    }
+
+    @Test
     void aListMayNameOtherFiles() throws IOException {
         List<String> others =
                 List.of("/sent/in/a.csv", "../old/a.csv", "in/_log.csv", "in/notes.pdf", "in/archived/a.csv");

@@ -98,7 +98,7 @@ final class ChecksumFiles {
         return glob.searches(folder) || glob.start().startsWith(folder);
     }
 
-    /** After {@link #addTo}. A file that was packed after its checksum was taken is there. Another machine may have one that is not. */
+    /** After {@link #addTo}. A file that was packed or unpacked after its checksum was taken is there. Another machine may have one that is not. */
     void reportMissing(Map<String, Store.Entry> found, Consumer<Unreadable> onMissing) {
         SortedMap<String, String> named = new TreeMap<>(listed);
         if (!named.isEmpty()) {
@@ -111,7 +111,8 @@ final class ChecksumFiles {
         named.forEach((file, path) -> {
             if (glob.matches(file)
                     && !glob.isForeign(file)
-                    && Stream.of("", ".gz", ".zst").noneMatch(end -> found.containsKey(file + end))) {
+                    && Stream.of(file, file + ".gz", file + ".zst", Glob.unpacked(file))
+                            .noneMatch(found::containsKey)) {
                 String refusal = file + " is missing, though its checksum is in " + path
                         + ". Wait for the file, delete that checksum, or leave the file out with --exclude.";
                 onMissing.accept(new Unreadable(file, DATA, refusal, true, false, true));
