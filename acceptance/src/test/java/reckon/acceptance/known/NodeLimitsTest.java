@@ -85,6 +85,21 @@ class NodeLimitsTest {
         }
     }
 
+    @Test
+    void longTextsThatAFormulaMakesComeInSmallBatches() throws Exception {
+        try (RunningCluster cluster = cluster()) {
+            cluster.writeInput("t.parquet", "SELECT md5(range::VARCHAR) AS name FROM range(40000)");
+            var run = cluster.run("long", """
+                    CREATE TABLE t AS SELECT md5(text) AS digest, count(*) AS n
+                    FROM (SELECT repeat(name, 600) AS text FROM 't.parquet') GROUP BY text""").json();
+            String error = run.path("error").asString("");
+            assertThat(error).matches("|.*ran out of memory.*");
+
+            ExpectedToFail.because(
+                    "a batch keeps its number of rows", () -> assertThat(error).isEmpty());
+        }
+    }
+
     private static Stream<Long> heapOf(ProcessHandle process, String unit) {
         return process.info().commandLine().stream()
                 .flatMap(line -> Stream.of(line.split(" ", -1)))
