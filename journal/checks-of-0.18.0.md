@@ -55,3 +55,24 @@ A model that had written none of the earlier fixes tried them together with the 
 | Numbers | A project's night after a restore of everything, and a forgotten `--cluster` | Nothing |
 
 No other tester has seen those two mends.
+
+## A second tester on the last changes
+
+A model that had written none of these changes tried them on `27d0b751`, on one worker of 512 MB. It found no wrong row.
+The three scripts of known bugs that we found on late or listed deliveries held, and so did `rarer-faults-of-embedded-duckdb`, which has a `lag`. Thirty scripts have a `GROUP BY`, and were not run for that.
+
+| Change | Tried | Found |
+|---|---|---|
+| Cents through `lag`, `first`, `arg_max`, `TRY` and `COLUMNS` with a lambda | 43 formulas over 3,000 random rows, against Python's fractions. They had defaults, `IGNORE NULLS`, filters, macros and aliases. | Nothing. Stock DuckDB missed 8 to 342 rows of each. |
+| Picks from the disk | 12 calls over 60,000 rows with about 300 MB of texts, long runs of NULLs and empty frames, against DuckDB. We did not confirm which path each took. | Nothing |
+| Groups of texts | Six queries with empty texts, NULLs, and lengths around the size of a chunk and up to 270 KB. Two made over 300 MB of texts with `repeat`. | Those two ran out of memory. |
+| A list that names a missing file | About 40 runs: `./`, `*`, CRLF, UTF-16, other folders, mounts, `--exclude`, `prepare` on half a night, a repeated key, and a next day that is half there | Five whole deliveries were newly refused. |
+
+**Whole deliveries.** 0.15.0 ran all five. One had been unpacked after its list was made, and was read as a folder. That is mended, as the mirror of the rule for a file that was packed afterwards.
+The other four lists spell a file in another way: with backslashes, with a third blank, with a size before the name, or with a decomposed umlaut. They are a known issue, and the refusal names the file and a way on.
+We thought of ignoring a list that does not name every file of its folder. But then one stray file would let a short night be billed.
+
+A wrong guess was that tomorrow's half delivery refuses today's run. That holds only where the filter rules out no folder, as for CSV without `columns`, or a filter on `filename`. With `columns` or Parquet, today ran.
+
+**Memory.** The heap ends in `Evaluator`, which gathers the computed texts of a whole batch, and not in the groups. 0.15.0 failed on one of the two queries and finished the other, so that one is a step back whose cause we did not find.
+Both finish with 1 GB, and the same texts are grouped in 512 MB if a file stores them. It is a known issue.
