@@ -94,4 +94,42 @@ A profile of the binder on one small statement is flat: DuckDB's own statements 
 | 560 MB, the least for four slots | 16.8, 15.3, 14.4 | 99, 86, 80 | 0.68 |
 
 That is **2.3 times,** where the limit is two, and 1.8 in a first run. All tables equalled the reference's. The processor time doubles too, so the cause is work and not waiting.
-We suspect the collector, as in `group`, but **that run was not profiled.**
+That run was not profiled, but a smaller one was.
+
+### Where the processor time goes
+
+It has **half the night on one such worker,** so each worker has as many events as above, but sends none to another. The code was `4775b85c`, on six cores of a crowded machine, with all folders in memory.
+
+    reckon bench --hard --events 1e8 --seed 73301 --workers 1 --slots 4 --worker-memory 560m --runs 4
+
+Each size had two clusters, in turn, and all tables equalled the reference's. The six warm runs took 25.9 to 29.6 CPU seconds with 560 MB, and 14.0 to 18.3 with 4 GB. That is 1.7 times, where the whole night had 2.0.
+The table has one run of each, the second cluster's fourth. The worker's rows come from async-profiler's `ctimer`, the coordinators' from `/proc`, and the last is what remains of the total.
+The last column is a control: 560 MB with `RECKON_JAVA_OPTIONS='-Xms2700m -Xmx2700m'`, which keeps the small worker's plan, spills and collector, and gives it a large heap.
+
+| CPU seconds | 560 MB | 4 GB | Gap | 560 MB with a large heap |
+|---|---|---|---|---|
+| The collector's threads | 5.7 | 0.2 | **5.5** | 0.1 |
+| The JVM's barrier at the entry of compiled methods | 1.6 | 0.0 | **1.6** | 0.0 |
+| Unpacking Snappy | 4.2 | 2.6 | **1.6** | 2.8 |
+| Writing and reading 275 MB of blocks | 0.6 | 0.0 | 0.6 | 0.5 |
+| The rest of the tasks, of which there are 271 against 155 | 9.9 | 9.0 | 0.9 | 10.5 |
+| The compiler | 0.5 | 0.3 | 0.2 | 0.5 |
+| The network's threads and the worker's others | 1.0 | 0.5 | 0.5 | 1.0 |
+| The coordinators | 3.0 | 2.2 | 0.8 | 2.9 |
+| The client, and what the profile missed | 1.1 | 1.0 | 0.1 | 1.1 |
+| **In all** | **27.6** | **15.8** | **11.8** | **19.4** |
+
+**The collector is 60% of the gap,** with the barrier, through which a method passes on its first call after a marking has begun. By `/proc`, its threads took 5.3 to 6.4 s in the six warm runs, against 0.2 to 0.4.
+The heap of 252 MB has 301 to 351 young collections in a run and 12 to 25 full ones, which stop all slots for 1.8 to 2.3 s. The large heap has at most eight in all.
+In the first cluster's log, half of the young ones were set off by an array of half a region or more, and three in five ran out of room to copy into. G1 itself is not the cause: with it, 4 GB took 14.4 to 17.6 s.
+
+**Snappy was not suspected.** A heap under 1 GiB never tries the vector code (`IdleWarmUp.LEAST_HEAP_FOR_TRIALS`), on the ground that it scans too little, yet this one scans as much as the large one.
+To lower that limit was not tried. The gain may be less than 1.6 s, since the first large cluster chose another of the vector ways, and gained little by it.
+
+**Spilling is 5%,** though no write waited for a disk here. No task spilled its rows; only blocks went to scratch. In task seconds, which include the pauses, the main scan took 13 against 8.9, the dedup's stage 5.4 against 1.8, and all others 6.7 against 2.5.
+
+What remains unexplained:
+
+- The last five rows, 2.5 s of the gap, are placed but have no proven cause. They stay with a large heap, so the plan's many small tasks are the likely one. But 0.9 s is less than the large worker's runs differ by.
+- We did not find which arrays fill the heap.
+- The whole night's gap is about 20 s for each worker, and this one is 12. Two workers on the half night had a gap of 15 s in all, of which the collector's threads took 6.9 and the network's 1.4. So the shares are like these, but the rest of the whole night's gap was not measured.
