@@ -79,6 +79,8 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [What is left of a close on the slow store](what-is-left-of-a-close.md)
 - [Rows stored by partition, and an early dedup](rows-by-partition.md)
 - [What storing costs a run](price-of-storing.md)
+- [Why the cached night became slower](cached-night-of-0.17.0.md)
+- [Large workers, rooflines and many files on a quiet machine](targets-of-a-bucket.md)
 - [A slot's next task fetches while it computes](fetching-ahead.md)
 
 ## Scans and operators

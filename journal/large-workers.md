@@ -55,7 +55,7 @@ So a task can have three times its share with 8 slots, and 17 times with 64. Uni
 
 ## What is left
 
-- A heap of 32 GB or more has no compressed pointers, so it cannot use the start-up cache. A second cache, recorded with `-XX:-UseCompressedOops`, works for a program of one class.
+- A heap of 32 GB or more has no compressed pointers, so it cannot use the usual start-up cache. It has since got [its own](targets-of-a-bucket.md#a-start-up-cache-for-large-heaps).
 - Spill threads do not follow the slots yet. A larger send window [gained nothing](where-the-time-goes.md#what-we-tried-there-and-what-failed).
 - On fresh memory and a busy host, G1 still paused for up to 0.86 s. Since then a large heap [is touched in the background](fetching-ahead.md#on-real-machines-it-was-slower-at-first).
-- Folding and the played warm-ups have not been compared on large workers, and so stay. On one real worker, folds took 12 processor seconds beside 84 in tasks, and only 1.7 of them during the scan.
+- Folding and the played warm-ups were [compared later](targets-of-a-bucket.md#folding-and-played-warm-ups). On one real worker, folds took 12 processor seconds beside 84 in tasks, and only 1.7 of them during the scan.
