@@ -7,7 +7,7 @@ Several targets for [buckets](reading-a-bucket.md) and [large workers](large-wor
 ## How it was measured
 
 A virtual AMD EPYC of 32 cores ran nothing else, with all folders in memory. Unless said otherwise, the code is `a1774ce6` with the switches of `edf1ece9`, and stored work was deleted before each run. The tables of each night were equal in all its runs.
-From "Rooflines" on, parts ran side by side on their own cores, the host took up to 3% of the machine's time, and there were only one or two rounds.
+From "Rooflines" on, parts ran side by side on their own cores, the host took up to 7% of the machine's time, and there were only one or two rounds.
 
 ## A start-up cache for large heaps
 
@@ -60,7 +60,7 @@ The trial in `edf1ece9` deals out every 4,096 files as they are listed, three su
 | Admitting 200,000 files, seconds | Unprepared | Prepared |
 |---|---|---|
 | After the listing (kept) | 27.6, 30.3 | 12.0, 8.1 |
-| While listing | 34.7, 36.2 | 10.6, 9.3, and 250 to 340 MB more |
+| While listing | 34.7, 36.2 | 10.6, 9.3, and 260 to 340 MB more |
 
 **It lost 6 to 7 s.** Its batches leave the worker idle between them, which a better version could mend. But that could save at most the listing's 3 to 4 s, and **the target of 20 s would still be missed.**
 The footers take 21 to 23 s, and the leader's later steps about 3. The store needed 74 to 78 processor seconds for a run's 400,000 requests, so its two cores allow no survey under about 19 s (arithmetic).
