@@ -83,3 +83,8 @@ would load the tests that depend on timing.
 - Limits of wall time that are a test's point remain: 25 s for a high run, 30 s after a long cut, and 45 s to reach a trap before a deadline.
 - `RevisedRunsTest`, `LongOutputTest` and the tests that count attempts can still meet an election that nobody caused. They test faults, so they keep the usual timeout.
 - `.ci/install` could give Spark a Java of its own.
+
+## A cut link that the night did not use
+
+`FaultSchedulesTest` cuts the way from one machine to another, settles a night, and requires that packets were dropped. Once none were: the night was rightly published after 0.9 s, with no worker lost, and that machine had sent the other nothing.
+We did not find out why it had not. The two tests of faulty links now settle another night when the fault has missed, up to eight. Every night must still be published under the fault and pass the record's check, and one of them alone must drop as many packets as before.

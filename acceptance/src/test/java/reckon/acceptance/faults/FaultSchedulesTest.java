@@ -22,6 +22,8 @@ class FaultSchedulesTest extends SharedTrial {
     /** Well within the half minute for which MinIO waits for a silent machine. */
     private static final int STORE_PAUSE_MILLIS = 15_000;
 
+    private static final int MOST_NIGHTS_FOR_A_LINK = 8;
+
     @Override
     Setup setup() {
         assumeCuts();
@@ -112,16 +114,26 @@ class FaultSchedulesTest extends SharedTrial {
 
     @Test
     void oneMachineCannotReachAnother() {
-        faults.cutOneWay(List.of(cluster.workers.getFirst()), List.of(cluster.workers.getLast()));
-        var _ = trial.submit(night("one-way")).published();
-        assertThat(faults.heal()).as("dropped packets").isPositive();
+        assertANightDrops(
+                1,
+                "one-way",
+                () -> faults.cutOneWay(List.of(cluster.workers.getFirst()), List.of(cluster.workers.getLast())));
     }
 
     @Test
     void aMachineLosesOnePacketInAHundred() {
-        faults.losePackets(cluster.workers.getFirst(), 1);
-        var _ = trial.submit(night("lossy")).published();
-        assertThat(faults.heal()).as("dropped packets").isGreaterThan(1);
+        assertANightDrops(2, "lossy", () -> faults.losePackets(cluster.workers.getFirst(), 1));
+    }
+
+    /** A small night may send nothing over the faulty link, and then another follows. Each must be published under the fault. */
+    private void assertANightDrops(int packets, String key, Runnable fault) {
+        long dropped = 0;
+        for (int night = 0; night < MOST_NIGHTS_FOR_A_LINK && dropped < packets; night++) {
+            fault.run();
+            var _ = trial.submit(night(night == 0 ? key : key + "-" + night)).published();
+            dropped = faults.heal();
+        }
+        assertThat(dropped).as("dropped packets").isGreaterThanOrEqualTo(packets);
     }
 
     /** The last, since MinIO counts that machine as away for a while after it is back. */
