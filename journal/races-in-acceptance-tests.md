@@ -87,4 +87,5 @@ would load the tests that depend on timing.
 ## A cut link that the night did not use
 
 `FaultSchedulesTest` cuts the way from one machine to another, settles a night, and requires that packets were dropped. Once none were: the night was rightly published after 0.9 s, with no worker lost, and that machine had sent the other nothing.
-We did not find out why it had not. The two tests of faulty links now settle another night when the fault has missed, up to eight. Every night must still be published under the fault and pass the record's check, and one of them alone must drop as many packets as before.
+The first remedy, to settle the same kind of night again, failed eight times running. Once such a cluster has run two nights on an idle machine, it plans this one with fewer tasks, probably from its measured costs.
+So when the fault has missed, the two tests of faulty links now go on with the naive plan, for up to eight nights in all. Every night must still be published under the fault and pass the record's check, and one of them alone must drop as many packets as before.

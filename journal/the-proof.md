@@ -1,6 +1,6 @@
 # The proof at full size
 
-**Sixteen new workers closed 30 billion events in 58, 59, 68 and 84 s, where the target is 60, and the worst night in 109 and 115 s, where it is 120.** So the close met its target in two runs of four. 0.15.0 took @OLD@ s on the same machines.
+**Sixteen new workers closed 30 billion events in 58, 59, 68 and 84 s, where the target is 60, and the worst night in 109 and 115 s, where it is 120.** So the close met its target in two runs of four. 0.15.0 took 617 s on the same machines, in one run that also lost a machine of the store.
 
 ## The questions
 
@@ -39,11 +39,12 @@ Requests and bytes are the store's own counts, so they include the workers' chec
 | The same with the other eight workers lost | | **115.0** | 14,700 | 72,000 | 85 | 12 |
 | All workers lost with their disks | | 119.4 | 15,300 | 111,000 | 130 | 12 |
 | Unprepared | `835ed71d` | 385.9 | 49,400 | 541,000 | 1,690 | 21 |
-| 0.15.0 | `7e6d0166` | @OLDROW@ |
+| 0.15.0 | `7e6d0166` | 616.6 | 78,900 | about 540,000 | about 1,680 | about 11 |
 
-@BARE@
+0.15.0 needed 39 s of that to start its workers. It gave up a worker as silent 15 times, and redid an eighth of its work. After 450 s of its 576 a machine of the store was lost, which we had not planned and which may have cost it a minute. Its counts include an estimate for that machine.
+**A bare read** of a tenth of the night, with curl and after that loss, gave 250 to 351 MB/s a worker, and 4.9 GB/s in all. That makes 318 s for the 1,547 GB that a run needs. The unprepared run took 1.21 times that, where 1.1 is the target: its scan took 324 s, its admission 33, and all the rest 29.
 
-@AUDIT@
+The audit found all 18 runs of the sound night right, those of the next table included, and the run with the wrong file wrong.
 
 Preparing and closing moved 1.02 times the bytes of an unprepared run, and rented 1.17 times its core-seconds, since those workers mostly waited for the store. By its own count a close fetched 60 GB and the unprepared run 1,547. We did not find out what else makes up the store's higher counts.
 
@@ -121,6 +122,6 @@ The hard night was not run at full size, where it would store about 860 GB, abov
 
 ## What wasted machines
 
-Both clusters cost @COST@ core-hours. The small one's runs overlapped the large one's upload, which saved a quarter of an hour and spoilt the comparison with Spark.
+Both clusters cost about 790 core-hours, of which the small one had 75. We had planned 450 for the large one, and spent the rest on comparing four builds. The small one's runs overlapped the large one's upload, which saved a quarter of an hour and spoilt the comparison with Spark.
 Letting each host claim the next piece of the upload worked: 1.67 TB took under twelve minutes, where fixed shares had needed 24. The audit's `expect` overloaded its store of eight small machines once, and its second try kept what had been sent.
 `ready` waited three minutes for that store after we had given it back.

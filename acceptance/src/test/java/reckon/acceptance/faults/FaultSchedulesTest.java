@@ -125,12 +125,13 @@ class FaultSchedulesTest extends SharedTrial {
         assertANightDrops(2, "lossy", () -> faults.losePackets(cluster.workers.getFirst(), 1));
     }
 
-    /** A small night may send nothing over the faulty link, and then another follows. Each must be published under the fault. */
+    /** A warm cluster may plan so few tasks that none uses the faulty link. Then a night follows with the naive plan, which has more. */
     private void assertANightDrops(int packets, String key, Runnable fault) {
         long dropped = 0;
         for (int night = 0; night < MOST_NIGHTS_FOR_A_LINK && dropped < packets; night++) {
             fault.run();
-            var _ = trial.submit(night(night == 0 ? key : key + "-" + night)).published();
+            Job job = night == 0 ? night(key) : night(key + "-" + night).planned("naive", "auto");
+            var _ = trial.submit(job).published();
             dropped = faults.heal();
         }
         assertThat(dropped).as("dropped packets").isGreaterThanOrEqualTo(packets);
