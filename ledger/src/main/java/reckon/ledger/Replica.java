@@ -17,7 +17,7 @@ import reckon.plan.StoredFormat;
  */
 public final class Replica {
     /** Of entries, snapshots and the folder that holds them. */
-    public static final StoredFormat FORMAT = new StoredFormat(9, 1);
+    public static final StoredFormat FORMAT = new StoredFormat(10, 1);
 
     /** Small enough that one entry neither passes the log's limit nor delays a heartbeat. */
     public static final int PART_BYTES = 1 << 20;

@@ -258,8 +258,8 @@ class ReplicaTest {
         byte[] snapshot = logOf(history()).replica.snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {10})).hasMessageContaining("has format 10");
-        assertThatThrownBy(() -> Log.of(List.of(new byte[] {10}))).hasMessageContaining("Log entry 0 has format 10");
+        assertThatThrownBy(() -> new Replica(new byte[] {11})).hasMessageContaining("has format 11");
+        assertThatThrownBy(() -> Log.of(List.of(new byte[] {11}))).hasMessageContaining("Log entry 0 has format 11");
     }
 
     private static Log logOf(List<Command> commands) {

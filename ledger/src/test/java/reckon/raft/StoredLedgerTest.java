@@ -102,8 +102,8 @@ class StoredLedgerTest {
     @Test
     void refusesALaterFormat() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1)) {
-            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":10}");
-            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 10");
+            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":11}");
+            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 11");
         }
     }
 
