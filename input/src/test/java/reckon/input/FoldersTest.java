@@ -1,6 +1,7 @@
 package reckon.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +19,7 @@ import reckon.columns.RowFilters;
 import reckon.input.catalog.Catalog;
 import reckon.input.store.BucketStore;
 import reckon.input.store.FolderStore;
+import reckon.input.store.FoundFiles;
 import reckon.input.store.Glob;
 import reckon.input.store.Store;
 import reckon.plan.Expr;
@@ -56,6 +59,21 @@ class FoldersTest extends InputFixture {
                 .stream()
                 .map(Store.Entry::path)
                 .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFilesOfAllPathsOfASourceCountTogetherAndEachOnce(boolean bucket) throws Exception {
+        Store store = store(bucket, "a/1.csv", "a/2.csv", "b/1.csv");
+        List<Glob> globs =
+                Glob.allOf(new SourceSpec.Files(Format.CSV, List.of("a/*.csv", "b/*.csv", "*/1.csv"), new TreeMap<>()));
+        AtomicInteger asked = new AtomicInteger();
+
+        assertThat(store.list(globs, _ -> {}, new FoundFiles(3, asked::addAndGet)))
+                .hasSize(3);
+        assertThat(asked).hasValue(3);
+        assertThatThrownBy(() -> store.list(globs, _ -> {}, new FoundFiles(2, _ -> {})))
+                .hasMessageStartingWith("More than 2 files");
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.iceberg.BaseTable;
@@ -48,7 +49,13 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** One snapshot, whose files and their deletes Iceberg's library chooses. */
-record TableSnapshot(String name, String metadataFile, List<TableField> fields, TableScan scan, Locations locations)
+record TableSnapshot(
+        String name,
+        String metadataFile,
+        List<TableField> fields,
+        TableScan scan,
+        Locations locations,
+        IntConsumer room)
         implements Tables.Snapshot {
     private static final int LATEST_FORMAT = 3;
     private static final int MOST_FILES = 1_000_000;
@@ -93,7 +100,8 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                             new StaticTableOperations(metadata, new Input(store, locations), null), file, _ -> {})
                     .newScan();
             TableScan scan = id == null ? current : current.useSnapshot(idOf(metadata, id));
-            return new TableSnapshot(name, file, TableColumns.of(scan.schema(), metadata), scan, locations);
+            return new TableSnapshot(
+                    name, file, TableColumns.of(scan.schema(), metadata), scan, locations, store::makeRoom);
         });
     }
 
@@ -143,6 +151,7 @@ record TableSnapshot(String name, String metadataFile, List<TableField> fields, 
                         pairs += knownLists.containsKey(shared) ? 0 : shared.size();
                         requireAtMost(mostPairs, pairs, "pairs of a data file and a file of deletes");
                         requireAtMost(mostFiles, files.size() + 1L, "data files");
+                        room.accept(1);
                         files.add(fileOf(task, knownLists.computeIfAbsent(shared, first -> first)));
                         pathCharacters += files.getLast().path().length();
                         requireAtMost(MOST_PATH_CHARACTERS, pathCharacters, "characters in its paths");

@@ -51,7 +51,12 @@ class MetadataFileTest {
             Expr filter = new Expr.Compare(
                     Expr.Comparison.EQUAL, new Column(0, "id", Type.BIGINT).ref(), new Expr.Literal(Type.BIGINT, "7"));
             assertThat(new TableSnapshot(
-                                    "db/events", "v2", List.of(), table.newScan(), new Locations("/lake", "/lake", ""))
+                                    "db/events",
+                                    "v2",
+                                    List.of(),
+                                    table.newScan(),
+                                    new Locations("/lake", "/lake", ""),
+                                    _ -> {})
                             .files(filter))
                     .hasSize(opened);
         }

@@ -43,7 +43,7 @@ class TableSnapshotTest {
                         .commit();
             }
             TableSnapshot snapshot = new TableSnapshot(
-                    "db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""));
+                    "db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""), _ -> {});
             assertThat(snapshot.files(Expr.Literal.TRUE, 4, 10)).hasSize(4);
             assertThatThrownBy(() -> snapshot.files(Expr.Literal.TRUE, 3, 10))
                     .hasMessageContainingAll("v1.json", "3 data files");
@@ -77,6 +77,6 @@ class TableSnapshotTest {
         }
         append.commit();
         return new TableSnapshot(
-                "db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""));
+                "db/events", "v1.json", List.of(), table.newScan(), new Locations("/lake", "/lake", ""), _ -> {});
     }
 }

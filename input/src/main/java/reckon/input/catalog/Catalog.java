@@ -56,7 +56,7 @@ public final class Catalog implements AutoCloseable {
 
     /** For input that every worker can read. */
     public static Catalog shared(InputSite site, String input, String warehouse) {
-        return new Catalog(new Machines(new TreeMap<>(), 0), site, input, warehouse);
+        return new Catalog(new Machines(new TreeMap<>(), 0, site::makeRoom), site, input, warehouse);
     }
 
     /**
@@ -74,7 +74,7 @@ public final class Catalog implements AutoCloseable {
         if (machines.isEmpty()) {
             throw new ReckonException(ReckonException.Kind.TRANSIENT, "No machine is up that could hold the input.");
         }
-        return new Catalog(new Machines(machines, expectedFiles), shared, input, warehouse);
+        return new Catalog(new Machines(machines, expectedFiles, shared::makeRoom), shared, input, warehouse);
     }
 
     public RunInput input() {

@@ -108,6 +108,7 @@ public record PublishedSources(String warehouse, InputSite site, Database databa
 
     /** @param integers the keys of the columns that are INTEGER for more than a bare NULL, whatever the reader declares */
     private Pinned pin(SourceSpec spec, List<PublishedFile> some, Set<String> integers) {
+        site.makeRoom(some.size());
         ReadOptions options = new ReadOptions(spec, database);
         List<PublishedFile> named = some.stream()
                 .distinct()

@@ -23,6 +23,12 @@ public interface InputSite {
         return survey(request);
     }
 
+    /**
+     * Waits until the asker has room for more files, or refuses them. A survey does that itself for the files that it has
+     * to find, and whoever learns of files in another way calls this.
+     */
+    default void makeRoom(int files) {}
+
     /** @param spec with one glob */
     Store.Level levelOf(String root, SourceSpec spec, String folder);
 

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import reckon.input.Database;
 import reckon.input.Failures;
 import reckon.input.Scratch;
@@ -23,6 +24,7 @@ import reckon.input.format.SampleRequest;
 import reckon.input.format.Sampler;
 import reckon.input.format.Survey;
 import reckon.input.pin.TableFile;
+import reckon.input.store.FoundFiles;
 import reckon.input.store.Glob;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
@@ -76,19 +78,23 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     /** @param onFile is told of each file that has been read, by any thread */
     public Survey survey(SurveyRequest request, Runnable onFile) {
+        return survey(request, onFile, _ -> {});
+    }
+
+    Survey survey(SurveyRequest request, Runnable onFile, IntConsumer room) {
         List<Unreadable> others = new ArrayList<>();
-        return Unreadable.unless("", () -> describe(request, list(request, others::add), onFile), others::add)
+        return Unreadable.unless("", () -> describe(request, list(request, others::add, room), onFile), others::add)
                 .orElseGet(() -> new Survey(List.of(), List.of()))
                 .after(others);
     }
 
     /** The files that a survey would describe, which this node may read. */
-    List<Store.Entry> list(SurveyRequest request, Consumer<Unreadable> onForeign) {
+    List<Store.Entry> list(SurveyRequest request, Consumer<Unreadable> onForeign, IntConsumer room) {
         check(request.root(), request.spec().published(), List.of());
         Store store = stores.apply(request.root(), request.spec().published());
         List<ListedFile> listed = request.listed();
         List<Store.Entry> entries = listed == null
-                ? entriesOf(request, store, onForeign)
+                ? entriesOf(request, store, onForeign, room)
                 : listed.stream()
                         .flatMap(file -> Unreadable.unless(
                                 file.path(),
@@ -112,7 +118,8 @@ public final class LocalSite implements InputSite, AutoCloseable {
                 .survey(new FileFormat.Surveying(store, entries, options, request.voters(), database, onFile));
     }
 
-    private List<Store.Entry> entriesOf(SurveyRequest request, Store store, Consumer<Unreadable> onForeign) {
+    private List<Store.Entry> entriesOf(
+            SurveyRequest request, Store store, Consumer<Unreadable> onForeign, IntConsumer room) {
         if (request.spec() instanceof SourceSpec.TableFiles) {
             return TableFile.entries(store, request.spec().globs());
         }
@@ -122,7 +129,10 @@ public final class LocalSite implements InputSite, AutoCloseable {
         try {
             return request.spec().published()
                     ? checks.entries(store, request.published())
-                    : store.list(folders == null ? globs : Lists.map(folders, globs.getFirst()::within), onForeign);
+                    : store.list(
+                            folders == null ? globs : Lists.map(folders, globs.getFirst()::within),
+                            onForeign,
+                            new FoundFiles(room));
         } catch (UncheckedIOException e) {
             throw Failures.of(globs + " under " + request.root(), ReckonException.Kind.DATA, e);
         }

@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,13 +46,15 @@ public final class Machines {
 
     private final SortedMap<String, RemoteSite> sites;
     private final int expectedFiles;
+    private final IntConsumer room;
     private final Set<String> silent = new HashSet<>();
     private final Set<String> knownPaths = new HashSet<>();
 
     private String account = "";
     private @Nullable Map<String, Set<String>> pinnedCopies;
 
-    public Machines(SortedMap<String, RemoteSite> sites, int expectedFiles) {
+    public Machines(SortedMap<String, RemoteSite> sites, int expectedFiles, IntConsumer room) {
+        this.room = room;
         this.sites = new TreeMap<>(sites);
         this.expectedFiles = expectedFiles;
     }
@@ -214,7 +217,9 @@ public final class Machines {
                 if (answer.isEmpty()) {
                     return;
                 }
+                int before = paths.size();
                 answer.get().forEach(survey -> survey.files().forEach(file -> paths.add(file.path())));
+                room.accept(paths.size() - before);
             }
             heard.put(reply.machine(), reply);
             unheard.remove(reply.machine());

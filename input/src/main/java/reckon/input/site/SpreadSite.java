@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
@@ -57,6 +58,7 @@ public final class SpreadSite implements InputSite {
     private final Supplier<SortedMap<String, RemoteSite>> find;
     private final LongSupplier clockNanos;
     private Shelf shelf = Shelf.none();
+    private IntConsumer room = _ -> {};
     private final SequencedSet<RemoteSite> workers = new LinkedHashSet<>();
     private final Set<RemoteSite> laggards = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
@@ -80,6 +82,17 @@ public final class SpreadSite implements InputSite {
     public SpreadSite remembering(Shelf other) {
         shelf = other;
         return this;
+    }
+
+    /** Likewise. */
+    public SpreadSite within(IntConsumer other) {
+        room = other;
+        return this;
+    }
+
+    @Override
+    public void makeRoom(int files) {
+        room.accept(files);
     }
 
     @Override
@@ -129,7 +142,7 @@ public final class SpreadSite implements InputSite {
         return Unreadable.unless(
                         "",
                         () -> {
-                            List<Store.Entry> entries = local.list(request, others::add);
+                            List<Store.Entry> entries = local.list(request, others::add, room);
                             onListed.accept(entries);
                             return recallOrDescribe(request, entries, stored);
                         },

@@ -28,6 +28,11 @@ public record TableFolder(InputFiles input) implements TableStore {
     }
 
     @Override
+    public void makeRoom(int files) {
+        input.shared().makeRoom(files);
+    }
+
+    @Override
     public List<String> list(String folder) {
         var _ = input.sizesOf(List.of(folder));
         return Lists.map(Failures.reading(folder, () -> namesIn(folder)), name -> folder + "/" + name);

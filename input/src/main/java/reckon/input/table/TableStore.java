@@ -11,4 +11,7 @@ public interface TableStore {
     List<String> list(String folder);
 
     byte[] read(String path);
+
+    /** As {@link reckon.input.site.InputSite#makeRoom}. */
+    void makeRoom(int files);
 }

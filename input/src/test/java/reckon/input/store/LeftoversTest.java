@@ -105,7 +105,7 @@ class LeftoversTest extends InputFixture {
 
         // Neither a folder nor MinIO can hold an object with a folder's name, as S3 can.
         Listing listing = new Listing(
-                new FolderStore(input.root), Glob.allOf(Input.spec("t")).getFirst(), "");
+                new FolderStore(input.root), Glob.allOf(Input.spec("t")).getFirst(), "", new FoundFiles(_ -> {}));
         Map.of("t", 0, "t/y=1", 0, "t/y=1/a.parquet", 9)
                 .forEach((path, bytes) -> listing.add(new Store.Entry(path, bytes, 0, "")));
         assertThat(listing.checked(_ -> {}, 1, foreign -> {

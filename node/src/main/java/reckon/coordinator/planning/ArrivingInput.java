@@ -39,6 +39,11 @@ record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver) i
     }
 
     @Override
+    public void makeRoom(int files) {
+        site.makeRoom(files);
+    }
+
+    @Override
     public Store.Level levelOf(String root, SourceSpec spec, String folder) {
         return site.levelOf(root, spec, folder);
     }

@@ -26,6 +26,7 @@ import reckon.input.catalog.Disputes;
 import reckon.input.delivery.Delivery;
 import reckon.input.delivery.EarlyVouchers;
 import reckon.input.delivery.InputFiles;
+import reckon.input.site.CountedSite;
 import reckon.input.site.InputRoots;
 import reckon.input.site.InputSite;
 import reckon.input.site.LocalSite;
@@ -72,6 +73,7 @@ public final class ClusterPlanning {
     private final LocalSite shared;
     private final PlanningTurns turns = new PlanningTurns(PLANS_AT_ONCE, WAIT_FOR_TURN);
 
+    private final FileRoom files = FileRoom.ofHeap(WAIT_FOR_TURN);
     private final Disputes disputes;
     private final RemoteSites sites;
     private final String warehouse;
@@ -137,8 +139,10 @@ public final class ClusterPlanning {
         SortedMap<String, RemoteSite> machines = live.machinesOf(holders);
         PlanningTurns.Turn turn =
                 laps.time("turn", () -> turns.take(request.project(), Priority.parse(request.priority())));
-        try {
-            InputSite spread = new SpreadSite(shared, live::machines).remembering(shelfOf(request));
+        try (FileRoom.Share room = files.enter(Priority.parse(request.priority()))) {
+            InputSite spread = new SpreadSite(shared, live::machines)
+                    .remembering(shelfOf(request))
+                    .within(room::take);
             Catalog catalog = catalogOf(request, machines, spread);
             published.rebuilt().ifPresent(run -> recall(catalog, () -> EarlierInput.ifKept(records, run)));
             narrowing.accept(catalog);
@@ -179,8 +183,10 @@ public final class ClusterPlanning {
         checkPlaces(request);
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
         PlanningTurns.Turn turn = turns.take(request.project(), Priority.LOW);
-        try {
-            InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
+        try (FileRoom.Share room = files.enter(Priority.LOW)) {
+            InputSite spread = new SpreadSite(shared, machines)
+                    .remembering(shelfOf(request))
+                    .within(room::take);
             Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
             InputFiles input = new InputFiles(request.root(), spread, new TreeMap<>());
             return PlanningThread.callWithinBudget(() -> Planning.arrived(request, now, catalog, input, published));
@@ -202,8 +208,13 @@ public final class ClusterPlanning {
     public AdmittedListing list(PipelineRequest request, Instant now, SchedulerHost scheduler) {
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
         PlanningTurns.Turn turn = turns.take(request.project(), Priority.parse(request.priority()));
-        InputSite spread = new SpreadSite(shared, machines).remembering(shelfOf(request));
-        try (Catalog catalog = catalogOf(request, machines, spread)) {
+        try (FileRoom.Share room = files.enter(Priority.parse(request.priority()));
+                Catalog catalog = catalogOf(
+                        request,
+                        machines,
+                        new SpreadSite(shared, machines)
+                                .remembering(shelfOf(request))
+                                .within(room::take))) {
             List<SourceSpec> specs = Binders.SHARED.sourcesOf(
                     request.file(), request.sql(), new BindSettings(request.variables(), now, request.timeZone()));
             // A marker that came only later would vouch for a short listing.
@@ -231,7 +242,7 @@ public final class ClusterPlanning {
                         machines,
                         Objects.requireNonNullElse(
                                 request.expectFiles(), request.expect().size()),
-                        shared,
+                        new CountedSite(shared, spread::makeRoom),
                         request.root(),
                         warehouse)
                 : Catalog.shared(spread, request.root(), warehouse);

@@ -75,8 +75,8 @@ public final class BucketStore implements Store {
     }
 
     @Override
-    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
-        List<Listing> listings = Lists.map(globs, glob -> new Listing(this, glob, root.folderPrefix()));
+    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign, FoundFiles count) {
+        List<Listing> listings = Lists.map(globs, glob -> new Listing(this, glob, root.folderPrefix(), count));
         TreeMap<String, List<Listing>> byPrefix = new TreeMap<>();
         for (Listing listing :
                 listings.stream().sorted(Comparator.comparing(Listing::prefix)).toList()) {

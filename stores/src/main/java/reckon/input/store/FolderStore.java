@@ -36,14 +36,14 @@ public final class FolderStore implements Store {
     }
 
     @Override
-    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
+    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign, FoundFiles count) {
         SortedMap<String, Entry> found = new TreeMap<>();
         try {
             for (Glob glob : globs) {
                 String start = glob.start().replaceFirst("/\\z", "");
                 // A folder that cannot be examined must not pass for an empty one.
                 if (!Files.notExists(root.resolve(start))) {
-                    Listing listing = new Listing(this, glob, root.toRealPath().toString());
+                    Listing listing = new Listing(this, glob, root.toRealPath().toString(), count);
                     visit(confined(start), start, glob, listing, parallelism());
                     found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
                 }

@@ -20,9 +20,6 @@ import reckon.plan.ReckonException;
 
 /** The files that one glob finds in a store, unless reading just those would give a wrong table. */
 final class Listing {
-    /** Each takes a few kilobytes of the leader's memory while a run is admitted. */
-    static final int MAX_FILES = 500_000;
-
     private static final int MAX_NAMED = 5;
 
     /** Only its log says which files of such a table are current, and which of their rows are deleted. */
@@ -59,6 +56,7 @@ final class Listing {
 
     private final Glob glob;
     private final String root;
+    private final FoundFiles count;
     private final Leftovers leftovers;
     private final ChecksumFiles checksums;
 
@@ -69,7 +67,8 @@ final class Listing {
     private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
     /** @param root where the store's paths start */
-    Listing(Store store, Glob glob, String root) {
+    Listing(Store store, Glob glob, String root, FoundFiles count) {
+        this.count = count;
         this.leftovers = new Leftovers(store, glob, root);
         this.checksums = new ChecksumFiles(store, glob);
         this.root = root;
@@ -97,11 +96,8 @@ final class Listing {
     }
 
     synchronized void add(Store.Entry entry) {
+        count.add(entry.path(), glob);
         found.put(entry.path(), entry);
-        if (found.size() > MAX_FILES) {
-            throw new ReckonException(
-                    DATA, "More than " + MAX_FILES + " files match '" + glob + "'. Merge them, or split the run.");
-        }
     }
 
     /** Is told of every name that the search comes across, whether it matches or not. */

@@ -38,7 +38,7 @@ final class MountedStore implements Store {
     }
 
     @Override
-    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
+    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign, FoundFiles count) {
         List<Entry> found = new ArrayList<>();
         for (List<Glob> own : Lists.grouped(globs, glob -> mounts.nameOf(glob.prefix()))) {
             String name = mounts.nameOf(own.getFirst().prefix());
@@ -51,7 +51,8 @@ final class MountedStore implements Store {
                                     other.message(),
                                     other.ofThisCopy(),
                                     other.refused(),
-                                    other.isAbsent())))
+                                    other.isAbsent())),
+                            count)
                     .forEach(entry -> found.add(outside(name, entry)));
         }
         found.sort(Comparator.comparing(Entry::path));

@@ -104,7 +104,11 @@ public interface Store {
      *
      * @param onForeign is told if a folder also holds files of another format, or shows that some of its own are lacking
      */
-    List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign);
+    List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign, FoundFiles count);
+
+    default List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
+        return list(globs, onForeign, new FoundFiles(_ -> {}));
+    }
 
     /** @param folder empty for the root */
     Level levelOf(String folder, Glob glob);
