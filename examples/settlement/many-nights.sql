@@ -1,7 +1,8 @@
 -- Harrowgate Freight's settlement over many nights. It publishes the tables of settlement.sql, but
 -- claims what it bills instead of its day. So it can bill whatever tonight's files hold: an event
 -- that comes late is billed when it arrives, and one that comes again is left out. A late depot
--- needs only a second run under a new key. The variable `day` picks the rates.
+-- needs only a second run under a new key, over all of that day's files, so that its shipments are
+-- priced by the whole day's ranks. The variable `day` picks the rates.
 --
 -- A shipment's freight is billed once, however often it is delivered. So is each leg's surcharge,
 -- and a shipment's damage is credited once. A correction of what an earlier run has billed changes
@@ -34,28 +35,47 @@ SELECT service, origin_zone, dest_zone, base_fee, per_kg FROM (
     WHERE valid_from <= CAST(getvariable('day') AS DATE))
 WHERE version = 1;
 
+CREATE VIEW chargeable AS
+SELECT * FROM events WHERE event_type IN ('DELIVERED', 'SURCHARGE', 'DAMAGE_CLAIM');
+
+-- An old copy of an event can come nights after its correction, so corrections are claimed too.
+CREATE TEMP TABLE corrections AS
+SELECT shipment_id, event_type, leg, revision
+FROM chargeable ANTI JOIN claimed('seen_corrections') USING (shipment_id, event_type, leg, revision)
+WHERE revision > 0;
+CREATE UNIQUE INDEX seen_corrections ON corrections (shipment_id, event_type, leg, revision);
+
 -- A correction can void an event, so that test follows the dedup.
-CREATE VIEW unbilled AS
+CREATE VIEW valid AS
 SELECT e.*, c.on_hold
-FROM (SELECT * FROM events ANTI JOIN claimed('billed_freight') USING (shipment_id)
-      WHERE event_type = 'DELIVERED'
-      UNION ALL
-      SELECT * FROM events ANTI JOIN claimed('billed_surcharges') USING (shipment_id, leg)
-      WHERE event_type = 'SURCHARGE'
-      UNION ALL
-      SELECT * FROM events ANTI JOIN claimed('credited_damage') USING (shipment_id)
-      WHERE event_type = 'DAMAGE_CLAIM') e
+FROM chargeable e
+ANTI JOIN claimed('seen_corrections') s
+  ON s.shipment_id = e.shipment_id AND s.event_type = e.event_type AND s.leg = e.leg AND s.revision > e.revision
 LEFT JOIN customers c ON c.customer_id = e.customer_id
 WHERE e.status = 'OK';
 
+CREATE VIEW unbilled AS
+SELECT * FROM valid ANTI JOIN claimed('billed_freight') USING (shipment_id)
+WHERE event_type = 'DELIVERED'
+UNION ALL
+SELECT * FROM valid ANTI JOIN claimed('billed_surcharges') USING (shipment_id, leg)
+WHERE event_type = 'SURCHARGE'
+UNION ALL
+SELECT * FROM valid ANTI JOIN claimed('credited_damage') USING (shipment_id)
+WHERE event_type = 'DAMAGE_CLAIM';
+
 CREATE VIEW billable AS SELECT * FROM unbilled WHERE NOT on_hold;
 
--- A shipment that was delivered twice in tonight's files is billed once, for its last leg.
-CREATE VIEW deliveries AS
+-- A shipment that was delivered twice in tonight's files counts once, with its last leg.
+-- Ranks and prices go by all of them, whether this run bills them or an earlier one has.
+CREATE VIEW all_deliveries AS
 SELECT * FROM (
     SELECT *, row_number() OVER (PARTITION BY shipment_id ORDER BY leg DESC) AS attempt
-    FROM billable WHERE event_type = 'DELIVERED')
+    FROM valid WHERE event_type = 'DELIVERED' AND NOT on_hold)
 WHERE attempt = 1;
+
+CREATE VIEW deliveries AS
+SELECT * FROM all_deliveries ANTI JOIN claimed('billed_freight') USING (shipment_id);
 
 -- Only a shipment's first damage claim is paid.
 CREATE TEMP TABLE claims AS
@@ -74,12 +94,12 @@ FROM (SELECT carrier_id,
              count(*) AS shipments,
              count(CASE WHEN event_time <= promised_by THEN 1 END) AS on_time,
              sum(weight_kg) AS weight_kg
-      FROM deliveries GROUP BY carrier_id);
+      FROM all_deliveries GROUP BY carrier_id);
 
 -- Customers in percentiles by weight shipped. The largest get a discount.
 CREATE VIEW customer_tiers AS
 SELECT customer_id, ntile(100) OVER (ORDER BY weight_kg DESC, customer_id) AS percentile
-FROM (SELECT customer_id, sum(weight_kg) AS weight_kg FROM deliveries GROUP BY customer_id);
+FROM (SELECT customer_id, sum(weight_kg) AS weight_kg FROM all_deliveries GROUP BY customer_id);
 
 -- Depots ranked by damage claimed.
 CREATE TABLE depot_scorecard AS

@@ -26,7 +26,7 @@ final class Slot {
     /** The planner has placed every predicate, and one that DuckDB moved could meet a row on which it raises. */
     static final String DISABLED_OPTIMIZERS = Databases.PLANNED_SQL_DISABLES
             + ",filter_pushdown,filter_pullup,cte_filter_pusher,reorder_filter,join_filter_pushdown,projection_pullup"
-            + ",projection_placement,statistics_propagation,compressed_materialization,partial_aggregate_pushdown"
+            + ",projection_placement,compressed_materialization,partial_aggregate_pushdown"
             + ",distinct_aggregate_rewrite,aggregate_reuse";
 
     private final Path scratch;

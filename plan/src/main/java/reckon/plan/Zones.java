@@ -9,6 +9,17 @@ import java.util.stream.Stream;
 public final class Zones {
     private Zones() {}
 
+    /** Whether a formula's value can depend on the run's zone. It does only through a value whose type has one. */
+    public static boolean bearOn(Expr value) {
+        return bearOn(value.type()) || value.operands().stream().anyMatch(Zones::bearOn);
+    }
+
+    public static boolean bearOn(Type type) {
+        return type.kind() == Type.Kind.TIMESTAMPTZ
+                || type.kind() == Type.Kind.TIMETZ
+                || type.children().stream().anyMatch(Zones::bearOn);
+    }
+
     /** In any case of letters, as DuckDB takes it. */
     public static Optional<ZoneId> find(String name) {
         return Stream.of(TimeZone.getAvailableIDs())

@@ -42,7 +42,11 @@ public final class Workbench implements AutoCloseable {
     }
 
     public Workbench(Path folder, String zone) throws SQLException {
-        this.settings = new BindSettings(SETTINGS.variables(), Instant.parse("2027-01-04T23:30:00Z"), zone);
+        this(folder, zone, Instant.parse("2027-01-04T23:30:00Z"));
+    }
+
+    public Workbench(Path folder, String zone, Instant admitted) throws SQLException {
+        this.settings = new BindSettings(SETTINGS.variables(), admitted, zone);
         this.folder = folder;
         this.stock = open(Databases.WRITTEN_SQL_DISABLES);
         this.planned = open(Databases.PLANNED_SQL_DISABLES);

@@ -102,6 +102,28 @@ class DifferencesTest {
     }
 
     @Test
+    void aReferenceThatTheTimeZoneChangesIsCompared() {
+        String sql = """
+                CREATE TABLE receipts AS
+                SELECT issued, strftime(issued, '%Y') || '-' || next_number('Z', id) AS reference
+                FROM (SELECT id, TIMESTAMPTZ '2026-12-31 23:30:00+00' + to_seconds(id) AS issued FROM range(1, 3) t(id))""";
+        cluster.run("new year", sql).expect(0);
+        cluster.call("diff", tried(sql, "--replaces", "new year", "--again")).expect(0);
+        cluster.call("diff", tried(sql, "--replaces", "new year", "--again", "--time-zone", "Europe/Berlin"))
+                .expect(1);
+    }
+
+    @Test
+    void aPipelinesOwnErrorIsAFailureWhateverItsWords() {
+        JsonNode run = cluster.run(
+                        "own words",
+                        "CREATE TABLE own AS SELECT if(range = 1, error('Unique index of the ERP'), 0) AS n FROM range(3)")
+                .expect(1)
+                .json();
+        assertThat(run.path("error").asString()).startsWith("In own");
+    }
+
+    @Test
     void numbersFromAnotherSeriesDifferUnlessTheirColumnIsNamed() {
         String sql = "CREATE TABLE notes AS SELECT id, next_number(%s) AS no FROM range(1, 4) t(id)";
         cluster.run("serial", sql.formatted("'NOTE-DE', id"), "--again").expect(0);

@@ -50,6 +50,14 @@ class NamedChecksTest {
         assertThat(table(office.publish("night-once-more", RECIPE), "invoices")).isEmpty();
     }
 
+    @Test
+    void theRecipeHoldsAnAmountThatACastWouldAlter(Office office) {
+        for (String amount : List.of("12.345", "1_0", "1e2")) {
+            deliver(office, amount);
+            assertThat(table(office.publish("night-" + amount, RECIPE), "held")).containsExactly("17,57," + amount);
+        }
+    }
+
     /** Two shipments of 10 for each of forty entities, but for shipment 57. */
     private static void deliver(Office office, String amount) {
         office.write(

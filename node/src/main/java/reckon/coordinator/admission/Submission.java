@@ -92,7 +92,7 @@ public record Submission(String key, PipelineRequest request, Instant time, long
                         plan,
                         Explanation.of(billing.planned()),
                         covers,
-                        DrawnFormulas.ofOutputs(billing.pipeline().steps()),
+                        DrawnFormulas.ofOutputs(billing.pipeline().steps(), request.timeZone()),
                         billing.plan().revisable(),
                         null)
                 .encode();

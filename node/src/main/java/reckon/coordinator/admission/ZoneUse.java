@@ -2,10 +2,9 @@ package reckon.coordinator.admission;
 
 import java.util.regex.Pattern;
 import reckon.api.PipelineRequest;
-import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
-import reckon.plan.Type;
+import reckon.plan.Zones;
 import reckon.planner.stage.Operands;
 import reckon.sql.lower.Clock;
 import reckon.sql.text.Fragment;
@@ -27,17 +26,7 @@ final class ZoneUse {
                 || pipeline.steps().stream()
                         .flatMap(step -> step.body().operators())
                         .anyMatch(rel -> rel instanceof Rel.Opaque
-                                || rel.columns().stream().anyMatch(column -> hasZone(column.type()))
-                                || Operands.of(rel).anyMatch(ZoneUse::hasZone));
-    }
-
-    private static boolean hasZone(Expr value) {
-        return hasZone(value.type()) || value.operands().stream().anyMatch(ZoneUse::hasZone);
-    }
-
-    private static boolean hasZone(Type type) {
-        return type.kind() == Type.Kind.TIMESTAMPTZ
-                || type.kind() == Type.Kind.TIMETZ
-                || type.children().stream().anyMatch(ZoneUse::hasZone);
+                                || rel.columns().stream().anyMatch(column -> Zones.bearOn(column.type()))
+                                || Operands.of(rel).anyMatch(Zones::bearOn));
     }
 }

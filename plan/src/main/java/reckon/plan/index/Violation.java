@@ -19,6 +19,9 @@ public enum Violation {
 
     private static final String PREFIX = "Unique index ";
 
+    /** DuckDB passes on only an error's text. This opens that of an index's own check, and no text that people write. */
+    public static final String MARK = "\2violation\2";
+
     /** Whether a run's error is one of these, which is the submitter's mistake. */
     public static boolean isReportedBy(String error) {
         return error.startsWith(PREFIX);
@@ -26,7 +29,9 @@ public enum Violation {
 
     /** The violation that a check has reported through DuckDB's {@code error}, if it is one. */
     public static Optional<String> raisedIn(String failure) {
-        return Optional.of(failure.replaceFirst("^Invalid Input Error: ", "")).filter(Violation::isReportedBy);
+        return Optional.of(failure.replaceFirst("^Invalid Input Error: ", ""))
+                .filter(text -> text.startsWith(MARK))
+                .map(text -> text.substring(MARK.length()));
     }
 
     /**

@@ -216,7 +216,11 @@ public final class Binder {
                 LookAhead ahead = new LookAhead(session, definitions, settings.variables());
                 foresee.accept(ahead.sources());
                 ahead.parse(side);
-                definitions.forEach(definition -> bind(binder::bind, definition, fileName, reached));
+                definitions.forEach(definition -> bind(
+                        binder::bind,
+                        definition.withEdits(Clock.unqualified(definition.body(), Set.of())),
+                        fileName,
+                        reached));
                 return binder.pipeline(claimed);
             });
         }

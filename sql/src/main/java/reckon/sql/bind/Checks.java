@@ -19,7 +19,7 @@ public final class Checks {
     private static final int SHOWN_CHARACTERS = 500;
 
     /** DuckDB passes on only an error's text, so this opens that of the {@link #verdict}. */
-    private static final String MARK = "[findings] ";
+    private static final String MARK = "\2findings\2";
 
     private static final String RAISED = "Invalid Input Error: ";
 

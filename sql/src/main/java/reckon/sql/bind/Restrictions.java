@@ -12,6 +12,7 @@ import reckon.sql.Refusal;
 import reckon.sql.cast.CutConstants;
 import reckon.sql.database.Types;
 import reckon.sql.lower.Clock;
+import reckon.sql.lower.ZonedTimes;
 import reckon.sql.script.Variables;
 import reckon.sql.text.Calls;
 import reckon.sql.text.Fragment;
@@ -68,6 +69,7 @@ public final class Restrictions {
                 throw new Refusal("POSITIONAL JOIN is not supported: rows have no position; join on row_number()");
             }
 
+            ZonedTimes.refuseShift(node);
             String function = Nodes.function(node);
             if (sortedIn(node, function).anyMatch(Restrictions::hasIntervalInMap)) {
                 throw new Refusal("DuckDB sorts the intervals in a MAP wrongly, with 25 hours before 1 day;"

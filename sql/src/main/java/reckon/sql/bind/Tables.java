@@ -46,6 +46,9 @@ final class Tables {
     Source source(SourceSpec spec) {
         if (!specs.contains(spec)) {
             Source source = resolver.apply(spec);
+            if (spec instanceof SourceSpec.Files && spec.format().isText()) {
+                source.fields().forEach(field -> context.zonedTimes().refuseColumn(field.name(), field.type()));
+            }
             int index = sources.size();
             specs.add(spec);
             sources.add(source);

@@ -32,11 +32,12 @@ public final class Databases {
     private static final String FALSE_TWINS = "common_subexpressions,common_aggregate,common_subplan";
 
     /**
-     * For SQL that runs as the user wrote it. The last three scan a source twice and join the rows again, and one of them
-     * has given a join's key for a rank.
+     * For SQL that runs as the user wrote it. Statistics fold a formula that has one value at both bounds, even if it has
+     * others between them. The last three scan a source twice and join the rows again, and one of them has given a join's
+     * key for a rank.
      */
-    public static final String WRITTEN_SQL_DISABLES =
-            UNEVEN_AVERAGES + "," + FALSE_TWINS + ",window_self_join,late_materialization,top_n_window_elimination";
+    public static final String WRITTEN_SQL_DISABLES = UNEVEN_AVERAGES + "," + FALSE_TWINS
+            + ",statistics_propagation,window_self_join,late_materialization,top_n_window_elimination";
 
     /**
      * For SQL from {@code SqlWriter}. Join order and build side are the planner's. A second scan gives no rows and no

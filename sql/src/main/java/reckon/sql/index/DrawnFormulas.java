@@ -22,6 +22,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.plan.Zones;
 import reckon.plan.night.Drawing;
 import reckon.plan.night.RunAccount;
 
@@ -66,11 +67,15 @@ public final class DrawnFormulas {
 
     private final Map<Column, Formula> formulas = new HashMap<>();
 
-    private DrawnFormulas() {}
+    private final String timeZone;
+
+    private DrawnFormulas(String timeZone) {
+        this.timeZone = timeZone;
+    }
 
     /** As {@link RunAccount} keeps them. */
-    public static SortedMap<String, SortedMap<String, String>> ofOutputs(List<Step> steps) {
-        DrawnFormulas found = new DrawnFormulas();
+    public static SortedMap<String, SortedMap<String, String>> ofOutputs(List<Step> steps, String timeZone) {
+        DrawnFormulas found = new DrawnFormulas(timeZone);
         SortedMap<String, SortedMap<String, String>> byTable = new TreeMap<>();
         for (Step step : steps) {
             step.body().operators().toList().reversed().forEach(found::follow);
@@ -212,7 +217,8 @@ public final class DrawnFormulas {
             return new Expr.Template(
                     List.of(part.digest + Lists.map(part.needs, needs::indexOf)), List.of(), column.type());
         });
-        return Optional.of(new Formula(digestOf(nameless.toString()), needs, mayLack(value)));
+        return Optional.of(
+                new Formula(digestOf(nameless + (Zones.bearOn(value) ? timeZone : "")), needs, mayLack(value)));
     }
 
     private boolean isDrawn(Expr value) {

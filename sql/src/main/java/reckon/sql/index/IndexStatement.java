@@ -172,7 +172,9 @@ public record IndexStatement(
                 case DROPPED -> "kind = 3";
             };
             cases.append(" WHEN %s THEN %s"
-                    .formatted(condition, filled(violation.message(history, "\1", "\1"), "total", "examples")));
+                    .formatted(
+                            condition,
+                            filled(Violation.MARK + violation.message(history, "\1", "\1"), "total", "examples")));
         }
         return cases.toString();
     }

@@ -170,7 +170,10 @@ public record Clock(Instant admitted, boolean isMarked) {
             boolean called = query.at(index + 1).is("(") && query.at(index + 2).is(")");
             Optional<Expr> value = value(token.name());
             if (value.isPresent() && (called || (KEYWORDS.contains(token.name()) && token.is(token.name())))) {
-                edits.add(new Fragment.Edit(index, called ? index + 2 : index, SqlWriter.expression(value.get(), 0)));
+                edits.add(new Fragment.Edit(
+                        called ? query.startOfName(index) : index,
+                        called ? index + 2 : index,
+                        SqlWriter.expression(value.get(), 0)));
             } else if (query.callAt(index).equals("ago") && !query.at(index - 1).is(".")) {
                 int closing = query.closing(index + 1);
                 edits.add(new Fragment.Edit(index, index + 1, "(" + sql() + " - CAST("));

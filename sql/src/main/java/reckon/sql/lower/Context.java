@@ -18,6 +18,10 @@ public record Context(ColumnFactory columns, Constants constants, Clock clock, S
                 new Steps(columns));
     }
 
+    public ZonedTimes zonedTimes() {
+        return new ZonedTimes(clock, constants);
+    }
+
     /** For expressions that cannot draw numbers. */
     public ExprReader reader(List<Column> slots) {
         return new ExprReader(this, (slot, _) -> Relation.slot(slots, slot).ref(), null, 0);

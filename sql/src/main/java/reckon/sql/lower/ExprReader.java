@@ -116,7 +116,8 @@ public record ExprReader(
         }
         return input.type().equals(to)
                 ? input
-                : new Expr.Cast(input, to, Nodes.flag(node.path("function_data"), "try_cast"));
+                : context.zonedTimes()
+                        .pinned(new Expr.Cast(input, to, Nodes.flag(node.path("function_data"), "try_cast")));
     }
 
     private Expr in(JsonNode node) {

@@ -163,26 +163,44 @@ final class ReferenceStatements {
         query = overFiles(query, definition);
 
         String name = Sql.identifier(definition.name());
+        String stored =
+                definition.kind() == Definition.Kind.TABLE ? name : Sql.identifier(definition.name() + " as stored");
         String kind = switch (definition.kind()) {
             case TABLE -> "TABLE ";
             case VIEW -> once ? "TEMP TABLE " : "VIEW ";
             case TEMP_TABLE, CHECK, MACRO, INDEX -> "TEMP TABLE ";
         };
         boolean replaces = definition.replaces() || definition.kind() == Definition.Kind.CHECK;
-        session.execute("CREATE " + (replaces ? "OR REPLACE " : "") + kind + name + " AS " + query);
+        String create = "CREATE " + (replaces ? "OR REPLACE " : "");
+        if (kind.equals("VIEW ")) {
+            session.execute(create + kind + name + " AS " + query);
+        } else {
+            session.execute(create + kind + stored + " AS " + query);
+            plan.filter(_ -> kind.startsWith("TEMP")).ifPresent(bound -> keepBareNulls(stored, bound, session));
+            String place = kind.startsWith("TEMP") ? "temp.main." : "memory.main.";
+            session.execute(create + "TEMP VIEW " + name + " AS FROM " + withoutStatistics(place + stored));
+        }
         empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + definition.select(overEmpty) + " LIMIT 0");
         if (kind.startsWith("TEMP")) {
-            plan.ifPresent(bound -> keepBareNulls(name, bound, List.of(session, empty)));
+            plan.ifPresent(bound -> keepBareNulls(name, bound, empty));
         }
     }
 
+    /**
+     * A scan skips the rows for which a filter is false at both of their bounds, though a file's bounds leave NaN out and not
+     * every function that DuckDB takes for monotone is. No setting stops that, but it knows no bounds of a TRY.
+     */
+    private static String withoutStatistics(String rows) {
+        return "(SELECT TRY(COLUMNS(*)) FROM " + rows + ")";
+    }
+
     /** CREATE TABLE AS makes an INTEGER of a bare NULL, which in a run still goes with any type. */
-    private static void keepBareNulls(String table, JsonNode plan, List<Session> sessions) {
+    private static void keepBareNulls(String table, JsonNode plan, Session session) {
         for (JsonNode column : Nodes.list(plan, "expressions")) {
             if (Types.idsIn(column).contains("NULL")) {
                 String change = "ALTER TABLE " + table + " ALTER " + Sql.identifier(Nodes.text(column, "alias"))
                         + " TYPE " + Types.spelling(Types.declared(column));
-                sessions.forEach(each -> each.execute(change));
+                session.execute(change);
             }
         }
     }
@@ -195,7 +213,7 @@ final class ReferenceStatements {
     private String overFiles(String sql, Definition definition) {
         Map<String, String> files = new HashMap<>();
         for (FileReads.FileRead file : new FileReads(session).in(definition)) {
-            files.put(standInName(file, definition), reads.apply(file.spec()));
+            files.put(standInName(file, definition), withoutStatistics(reads.apply(file.spec())));
         }
         Fragment text = Fragment.of(sql);
         List<Fragment.Edit> edits = new ArrayList<>();
@@ -213,7 +231,7 @@ final class ReferenceStatements {
         String rows = "FROM " + reads.apply(file.spec()) + " LIMIT 0";
         empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + rows);
         if (rows.contains(Types.UNTYPED_NULL.sql())) {
-            plan(rows).ifPresent(bound -> keepBareNulls(name, bound, List.of(empty)));
+            plan(rows).ifPresent(bound -> keepBareNulls(name, bound, empty));
         }
         return name;
     }

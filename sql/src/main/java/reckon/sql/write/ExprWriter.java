@@ -59,6 +59,9 @@ public record ExprWriter(int taskIndex) {
      */
     String aggregate(AggregateCall call, List<SortKey> order, boolean ignoreNulls, String over) {
         String rows = filter(call) + over;
+        if (call.function().equals("entropy")) {
+            return Entropy.of(write(call.arguments().getFirst()), call.distinct(), rows);
+        }
         // DISTINCT allows no sort key but its arguments.
         boolean asWritten = call.distinct() || OrderSensitivity.takesNoTies(call);
         String sql = function(call.function()) + "(" + (call.distinct() ? "DISTINCT " : "") + list(call.arguments())

@@ -159,6 +159,26 @@ class ReferenceRunTest {
                 .containsExactly("t: 0 rows missing, 1 row extra");
     }
 
+    @Test
+    void noRowIsSkippedForTheBoundsOfAFileOrATable() throws Exception {
+        // As pyarrow writes 1, NaN and 3: the bounds leave NaN out.
+        try (var file = ReferenceRunTest.class.getResourceAsStream("/bounds-without-nan.parquet")) {
+            Files.copy(file, input.resolve("meters.parquet"));
+        }
+        Path actual = run("actual", """
+                CREATE TEMP TABLE contracts(id, began) AS
+                VALUES (1, TIMESTAMP '2028-02-28 10:00'), (2, '2028-02-28 23:30'), (3, '2028-02-29 01:00');
+                CREATE TABLE kept AS FROM contracts;
+                CREATE MACRO is_new(t) AS date_sub('year', t, TIMESTAMP '2029-02-28 12:00') = 0;
+                CREATE TABLE found(n) AS
+                SELECT count(*) FROM 'meters.parquet' WHERE isnan(kwh) UNION ALL
+                SELECT 10 * count(*) FROM 'meters.parquet' WHERE kwh > 5 UNION ALL
+                SELECT 100 * id FROM contracts WHERE is_new(began) UNION ALL
+                SELECT 1000 * id FROM kept WHERE is_new(began)""");
+        Path expected = run("expected", "CREATE TABLE found(n) AS VALUES (1::BIGINT), (10), (200), (2000)");
+        assertThat(OutputComparison.of(expected, actual).differences()).noneMatch(text -> text.startsWith("found"));
+    }
+
     private static Path onlyFile(Path outputs) {
         return outputs.resolve("t").toFile().listFiles()[0].toPath();
     }
