@@ -66,6 +66,12 @@ final class AdoptCommand implements Callable<Integer> {
     @Option(names = "--mount", paramLabel = "NAME=PLACE", description = "As for run.")
     List<String> mounts = new ArrayList<>();
 
+    @Option(
+            names = "--exclude",
+            paramLabel = "GLOB",
+            description = "As for run. Only for a run of release 0.18.0 or earlier whose record is lost.")
+    List<String> excluded = new ArrayList<>();
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for run.")
     Map<String, String> variables = new TreeMap<>();
 
@@ -100,6 +106,7 @@ final class AdoptCommand implements Callable<Integer> {
                 .put("time_zone", timeZone)
                 .put("project", project)
                 .putPOJO("variables", variables)
+                .putPOJO("exclude", excluded)
                 .putPOJO("mounts", PipelineFile.placesOf(mounts))
                 .putPOJO("expect", expect == null ? null : ExpectedList.read(expect));
         PipelineRequest pipeline = ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);

@@ -130,6 +130,11 @@ final class CoordinatorCommand implements Callable<Integer> {
                             description = "Let this run fail, whose commit the warehouse lacks.")
                     @Nullable
                     List<String> discard,
+            @Option(
+                            names = "--keep-tokens",
+                            description =
+                                    "Leave the named tokens valid, since no coordinator's folder is from a backup.")
+                    boolean keepTokens,
             @Mixin ClusterOptions cluster,
             @Mixin Printer printer)
             throws IOException {
@@ -144,6 +149,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                     Map.of(
                             "accept_loss",
                             acceptLoss,
+                            "keep_tokens",
+                            keepTokens,
                             "publish",
                             Objects.requireNonNullElse(publish, List.of()),
                             "discard",
@@ -157,7 +164,12 @@ final class CoordinatorCommand implements Callable<Integer> {
                                 .propertyStream()
                                 .map(end -> "%nSeries %s goes on after %d."
                                         .formatted(end.getKey(), end.getValue().asLong()))
-                                .collect(Collectors.joining()));
+                                .collect(Collectors.joining())
+                        + RunCommand.listed("\nIt has these projects, and no others: %s.", answer.path("projects"))
+                        + RunCommand.listed(
+                                "\nA revocation may have been lost, so these tokens are revoked: %s. Create new ones.",
+                                answer.path("revoked_tokens"))
+                        + RunCommand.listed("\nThese tokens stay valid: %s.", answer.path("valid_tokens")));
         if (acceptLoss) {
             System.err.println(
                     "Only the warehouse keeps namespaces. Create again any that `reckon namespace list` lacks.");

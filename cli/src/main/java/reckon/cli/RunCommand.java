@@ -103,7 +103,7 @@ final class RunCommand implements Callable<Integer> {
                 return conclude(
                         dryRun
                                 ? withTablesOfTrial(client, follow(client, request))
-                                : new Witness(cluster, client, request).watch(() -> follow(client, request)));
+                                : Witness.watch(cluster, client, request, lineage -> follow(client, request, lineage)));
             } catch (ReckonException e) {
                 if (String.valueOf(e.getMessage()).contains(AdoptAdvice.COMMAND)) {
                     throw new ReckonException(e.kind(), pastable(String.valueOf(e.getMessage())), e);
@@ -160,9 +160,13 @@ final class RunCommand implements Callable<Integer> {
     }
 
     static JsonNode follow(Client client, PipelineRequest request) {
+        return follow(client, request, null);
+    }
+
+    private static JsonNode follow(Client client, PipelineRequest request, @Nullable String comparedWith) {
         AtomicBoolean admitted = new AtomicBoolean();
         try (ProgressDisplay progress = new ProgressDisplay()) {
-            return client.run(request, progress, run -> {
+            return client.run(request, comparedWith, progress, run -> {
                 if (!admitted.getAndSet(true)) {
                     noteOtherDeadline(request, run).ifPresent(System.err::println);
                     noteOtherPriority(request, run).ifPresent(System.err::println);
@@ -226,7 +230,7 @@ final class RunCommand implements Callable<Integer> {
                         run.path("made_stale"));
     }
 
-    private static String listed(String sentence, JsonNode names) {
+    static String listed(String sentence, JsonNode names) {
         return names.isEmpty()
                 ? ""
                 : sentence.formatted(names.valueStream().map(JsonNode::asString).collect(Collectors.joining(", ")));

@@ -36,6 +36,22 @@ final class SeriesCommand {
         return move(name, "/advance", last, cluster, printer);
     }
 
+    @Command(
+            name = "separate",
+            description = "Says that a series does not continue the one of its name inside or outside a project.")
+    int separate(
+            @Parameters(paramLabel = "NAME", description = "The later of the two, as the refusal names it.")
+                    String name,
+            @Mixin ClusterOptions cluster,
+            @Mixin Printer printer)
+            throws IOException {
+        JsonNode reply = cluster.with(
+                ClusterOptions.PATIENCE,
+                client -> client.post("/v1/series/" + Client.encode(name) + "/separate", Map.of()));
+        printer.print(reply, () -> name + " is a series of its own, and may have the numbers of another.");
+        return Main.DONE;
+    }
+
     private static int move(String name, String action, long last, ClusterOptions cluster, Printer printer)
             throws IOException {
         Map<String, Object> start = Map.of("last", last);

@@ -12,9 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reckon.api.CompareAgainException;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
@@ -34,6 +35,12 @@ import tools.jackson.databind.node.ObjectNode;
  * looks sound from inside, so only its client can tell. See journal/client-remembers-numbers.md.
  */
 final class Witness {
+    /** Each takes a recovery, or a new warehouse. */
+    private static final int MOST_COMPARISONS = 10;
+
+    /** No ledger has it, so a submission that waits for a recovery is turned back after it. */
+    private static final String NO_LINEAGE = "none";
+
     private final Notes notes = new Notes(LocalCluster.dataFolder().resolve("notes"));
     private final ClusterOptions cluster;
     private final Client client;
@@ -47,7 +54,7 @@ final class Witness {
     private final SortedMap<String, Long> lost = new TreeMap<>();
 
     /** Refuses the user's own cluster if that seems to be a slip. */
-    Witness(ClusterOptions cluster, Client client, PipelineRequest request) {
+    private Witness(ClusterOptions cluster, Client client, PipelineRequest request) {
         this.cluster = cluster;
         this.client = client;
         this.request = request;
@@ -58,8 +65,11 @@ final class Witness {
             if (cluster.cluster == null) {
                 refuseIfAnotherWasMeant();
             }
+            refuseIfItsProjectIsLost();
             String prefix = Project.prefixOf(standing.path("project").asString(Project.NONE));
-            known = Lists.map(notes.named(namesOf(standing)), note -> note.under(prefix));
+            known = standing.has("outdated")
+                    ? List.of()
+                    : Lists.map(notes.named(namesOf(standing)), note -> note.under(prefix));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -72,12 +82,32 @@ final class Witness {
         }
     }
 
-    /** Adds the noted numbers to the request, and notes those of its run. */
-    JsonNode watch(Supplier<JsonNode> submission) {
+    /**
+     * Adds the noted numbers to the request, and notes those of its run.
+     *
+     * @param submission is given the lineage with which the notes were compared
+     */
+    static JsonNode watch(
+            ClusterOptions cluster, Client client, PipelineRequest request, Function<String, JsonNode> submission) {
+        Map<String, Long> given = Map.copyOf(request.lastSeen());
+        for (int tries = 1; ; tries++) {
+            try {
+                return new Witness(cluster, client, request).submit(submission);
+            } catch (CompareAgainException e) {
+                if (tries == MOST_COMPARISONS) {
+                    throw new ReckonException(ReckonException.Kind.TRANSIENT, String.valueOf(e.getMessage()), e);
+                }
+                request.lastSeen().clear();
+                request.lastSeen().putAll(given);
+            }
+        }
+    }
+
+    private JsonNode submit(Function<String, JsonNode> submission) {
         lastSeen().forEach((name, last) -> request.lastSeen().merge(name, last, Math::max));
         JsonNode run;
         try {
-            run = submission.get();
+            run = submission.apply(standing.path("lineage").asString(NO_LINEAGE));
         } catch (ReckonException e) {
             throw e.kind() == USAGE ? new ReckonException(USAGE, explain(String.valueOf(e.getMessage())), e) : e;
         }
@@ -87,6 +117,31 @@ final class Witness {
             failed.put("error", explain(run.path("error").asString()));
         }
         return run;
+    }
+
+    /** Without its project the key would be an ordinary one, with the series, claims and tables outside all projects. */
+    private void refuseIfItsProjectIsLost() throws IOException {
+        String project = Project.namedBy(key);
+        List<Note> ofProject = !Project.isName(project) || standing.has("project") || standing.has("outdated")
+                ? List.of()
+                : notes.named(namesOf(standing, project));
+        if (!ofProject.isEmpty()) {
+            throw new ReckonException(
+                    USAGE,
+                    ("this client has published in the project %s, which the cluster does not have, so '%s' would run outside it."
+                                            + " If a restore has lost the project, create it again, with its --input-root:\n  reckon project create %s")
+                                    .formatted(
+                                            project,
+                                            key,
+                                            AdoptAdvice.words(Lists.join(List.of(project), cluster.words())))
+                            + "\nIf this is another cluster, delete the notes:"
+                            + removalOf(ofProject));
+        }
+    }
+
+    private static String removalOf(List<Note> unwanted) {
+        return "\n  rm "
+                + AdoptAdvice.words(Lists.map(unwanted, note -> note.file().toString()));
     }
 
     private static JsonNode standingOf(Client client, String key) {
@@ -101,6 +156,11 @@ final class Witness {
                                 ? Stream.empty()
                                 : cluster.addresses().stream().map(String::valueOf))
                 .toList();
+    }
+
+    /** A project has a note of its own, since its runs need draw no numbers. */
+    private List<String> namesOf(JsonNode answer, String project) {
+        return Lists.map(namesOf(answer), name -> name + "/" + project);
     }
 
     /**
@@ -136,8 +196,8 @@ final class Witness {
                         ? ""
                         : " If the warehouse of those runs is only away, bring it back. If they are lost, pass over their numbers:"
                                 + commands)
-                + "\nIf this is another cluster, which is meant to use those numbers again, delete the notes:\n  rm "
-                + AdoptAdvice.words(Lists.map(known, note -> note.file().toString()));
+                + "\nIf this is another cluster, which is meant to use those numbers again, delete the notes:"
+                + removalOf(known);
     }
 
     /** The run stands, whatever becomes of its note. */
@@ -150,8 +210,15 @@ final class Witness {
                 throw new IOException("there is no home folder");
             }
             // A new cluster may have got its warehouse only now.
-            List<String> names = namesOf(standing.has("warehouse_id") ? standing : standingOf(client, key));
-            notes.add(names, localFolder.map(Path::toString).orElse(String.valueOf(cluster.cluster)), key, last);
+            JsonNode now = standing.has("warehouse_id") ? standing : standingOf(client, key);
+            String place = localFolder.map(Path::toString).orElse(String.valueOf(cluster.cluster));
+            notes.add(namesOf(now), place, key, last);
+            if (now.has("project")) {
+                List<String> ofProject = namesOf(now, now.path("project").asString());
+                if (notes.named(ofProject).size() < ofProject.size()) {
+                    notes.add(ofProject, place, key, Map.of());
+                }
+            }
         } catch (IOException | ReckonException | NoMajorityException e) {
             Printer.printError("warning: the run is published, but this client cannot note that in " + notes.folder()
                     + " (" + e + "). So it would not notice a restored cluster. Set XDG_DATA_HOME to a folder that it"

@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import reckon.api.CompareAgainException;
 import reckon.api.PipelineRequest;
 import reckon.net.Address;
 import reckon.net.Credentials;
@@ -66,13 +67,21 @@ public final class Client {
 
     /** Submits a run or attaches to it, and returns its last status. */
     public JsonNode run(PipelineRequest request, Consumer<JsonNode> onProgress) {
-        return run(request, _ -> {}, onProgress);
+        return run(request, null, _ -> {}, onProgress);
     }
 
-    /** @param onAdmission is given the submission now and then, until it is in the ledger */
-    public JsonNode run(PipelineRequest request, Consumer<JsonNode> onAdmission, Consumer<JsonNode> onProgress) {
+    /**
+     * @param comparedWith the lineage with which the caller has compared its notes. Any other throws {@link CompareAgainException}.
+     * @param onAdmission is given the submission now and then, until it is in the ledger
+     */
+    public JsonNode run(
+            PipelineRequest request,
+            @Nullable String comparedWith,
+            Consumer<JsonNode> onAdmission,
+            Consumer<JsonNode> onProgress) {
         String admission = runPath(String.valueOf(request.key())) + "/admission";
-        JsonNode run = post("/v1/runs", request, answer -> {
+        String path = "/v1/runs" + (comparedWith == null ? "" : "?compared_with=" + encode(comparedWith));
+        JsonNode run = post(path, request, answer -> {
             if (answer.has("queue_full")) {
                 String deadline = request.deadline();
                 if (deadline != null && Instant.parse(deadline).isBefore(Instant.now())) {
@@ -132,7 +141,7 @@ public final class Client {
     }
 
     private static String withTicket(String path) {
-        return path + WAIT + "&ticket="
+        return path + (path.contains("?") ? WAIT.replace('?', '&') : WAIT) + "&ticket="
                 + Long.toHexString(ThreadLocalRandom.current().nextLong());
     }
 
@@ -198,6 +207,7 @@ public final class Client {
                         rejection = error;
                     }
                     case 400, 403, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
+                    case CompareAgainException.STATUS -> throw new CompareAgainException(error);
                     case 409 -> throw new ReckonException(ReckonException.Kind.TRANSIENT, error);
                     default -> throw new ReckonException(ReckonException.Kind.DATA, error);
                 }

@@ -187,6 +187,7 @@ public final class Custody {
             if (objection.isPresent()) {
                 return Later.of(objection.get());
             }
+            recorded = recorded.and(logbook.series());
             return last != null && survey.known() != null ? Later.of(new Standing.InStep(last)) : claim(logbook);
         });
     }

@@ -147,7 +147,7 @@ public final class Recovery {
                                             before,
                                             view.warehouse().orElse(null),
                                             view.ledgerId(),
-                                            endsOf(view.unknownOf(contents.receipts()), used.apply(view)));
+                                            Logbook.merged(Survey.endsIfNews(contents, view), used.apply(view)));
                                 }))))
                         .map(taken -> taken.map(entry -> new Takeover(before, entry))));
     }
@@ -274,14 +274,9 @@ public final class Recovery {
             throw refusal(unseen.problem());
         }
         Logbook.Entry last = survey.logbook().last();
-        if (last == null
-                && survey.contents().receipts().stream()
-                        .anyMatch(run -> run.profile().recorded())) {
-            throw refusal(
-                    ("the warehouse %s has runs but not its folder .reckon, which alone knows their claims, the retired runs and"
-                                    + " the series that were started. Restore that too; on S3 it is under PREFIX.data. If it is lost for good, run %s")
-                            .formatted(address, Survey.ACCEPT_LOSS));
-        }
+        survey.withoutItsRecords().ifPresent(lack -> {
+            throw refusal(lack);
+        });
         term.read(survey::runBeyondTheLogbook).ifPresent(run -> {
             throw refusal(
                     "the logbook of the warehouse %s ends before run '%s', so its copy or restore is not complete. Complete it, or run %s"

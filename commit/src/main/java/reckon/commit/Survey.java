@@ -1,5 +1,6 @@
 package reckon.commit;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.LedgerView;
@@ -17,6 +19,7 @@ import reckon.plan.Lists;
 import reckon.plan.Retention;
 import reckon.plan.WarehouseMark;
 import reckon.plan.published.Receipt;
+import reckon.s3.S3Address;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 
@@ -156,7 +159,10 @@ public record Survey(
         return view.unknownOf(runsBeyond(logbook, contents)).stream().findFirst();
     }
 
-    /** A run gets its entry before its manifest, so one that was committed after all entered ones shows that the end is lost. */
+    /**
+     * A run gets its entry before its manifest, so one that was committed after all entered ones shows that the end is lost.
+     * Each project counts its own turns.
+     */
     static List<Receipt> runsBeyond(Logbook.Reading logbook, Contents contents) {
         Comparator<Receipt> inTurns = Comparator.<Receipt>comparingLong(
                         run -> run.profile().use().turn())
@@ -164,13 +170,18 @@ public record Survey(
         Map<String, Receipt> entered = new HashMap<>();
         logbook.receipts().forEach(run -> entered.put(run.runId(), run));
         // A void run's turn is given out again.
-        Optional<Receipt> last = entered.values().stream()
+        Map<String, Receipt> lastByProject = new HashMap<>();
+        entered.values().stream()
                 .filter(run -> run.retention() != Retention.VOID)
-                .max(inTurns);
+                .forEach(run -> lastByProject.merge(run.profile().project(), run, BinaryOperator.maxBy(inTurns)));
         return contents.receipts().stream()
-                .filter(run -> run.profile().recorded() && run.retention() == Retention.KEPT)
+                .filter(run -> run.profile().recorded())
+                .filter(run -> run.retention() == Retention.KEPT || run.retention() == Retention.RETIRING)
                 .filter(run -> !entered.containsKey(run.runId()))
-                .filter(run -> last.isEmpty() || inTurns.compare(run, last.get()) > 0)
+                .filter(run -> {
+                    Receipt last = lastByProject.get(run.profile().project());
+                    return last == null || inTurns.compare(run, last) > 0;
+                })
                 .sorted(inTurns)
                 .toList();
     }
@@ -241,12 +252,29 @@ public record Survey(
         if (last != null && !last.mark().warehouseId().equals(known.warehouseId()) && mayAdopt()) {
             return Optional.empty();
         }
-        return Optional.of("the warehouse %s %s%s%s"
-                .formatted(
-                        address,
-                        lacking,
-                        missing.isEmpty() ? "" : ", and lacks run '" + missing.getLast() + "'",
-                        WAY_ON));
+        return withoutItsRecords()
+                .or(() -> Optional.of("the warehouse %s %s%s%s"
+                        .formatted(
+                                address,
+                                lacking,
+                                missing.isEmpty() ? "" : ", and lacks run '" + missing.getLast() + "'",
+                                WAY_ON)));
+    }
+
+    /** The refusal of a copy that has manifests and no logbook. */
+    Optional<String> withoutItsRecords() {
+        if (logbook.last() != null
+                || contents.receipts().stream().noneMatch(run -> run.profile().recorded())) {
+            return Optional.empty();
+        }
+        String lost = !logbook.entries().isEmpty()
+                ? "its .reckon/identity.json"
+                : S3Address.matches(address)
+                        ? address.replaceAll("/+$", "")
+                                + ".data/, which holds their tables and the folder .reckon with their claims"
+                        : "its folder .reckon, which alone knows their claims, the retired runs and the series that were started";
+        return Optional.of("the warehouse %s has runs but not %s. Restore that too. If it is lost for good, run %s"
+                .formatted(address, lost, ACCEPT_LOSS));
     }
 
     /** A warehouse of stored format 1 has no identity, and its owner could delete runs by hand, but not all. */
@@ -307,8 +335,8 @@ public record Survey(
                 .filter(receipt -> !isTakenByAnother(receipt, view))
                 .map(receipt -> "runs that this ledger does not know, such as '" + receipt.key() + "'")
                 .findFirst();
-        Stream<Map<String, Long>> ends =
-                Stream.concat(Stream.of(series), unknown.stream().map(Receipt::seriesEnds));
+        Stream<Map<String, Long>> ends = Stream.concat(
+                Stream.of(series, endsIfNews(contents, view)), unknown.stream().map(Receipt::seriesEnds));
         return run.or(() -> ends.flatMap(all -> all.entrySet().stream())
                         .filter(end -> end.getValue() > own.getOrDefault(end.getKey(), -1L))
                         .map(end -> "numbers that this ledger does not know, of series '" + end.getKey() + "'")
@@ -317,6 +345,11 @@ public record Survey(
                         "the warehouse holds %s; %s catches the ledger up. If a run was copied there by mistake, move it away instead"
                                 .formatted(news, RECOVER))
                 .or(() -> contents.damageBeyond(keysTaken(view.runs())).map(Survey::unknownDamage));
+    }
+
+    /** Where the manifests say that the series stand, if the ledger lacks any of their runs. */
+    static SortedMap<String, Long> endsIfNews(Contents contents, LedgerView view) {
+        return view.unknownOf(contents.receipts()).isEmpty() ? Collections.emptySortedMap() : contents.series();
     }
 
     static String unknownDamage(String cause) {

@@ -83,10 +83,15 @@ public sealed interface Command {
      *
      * @param ticket names the submission
      * @param repeats the id of the run whose time and snapshots its plan has, if its key had one
+     * @param comparedWith the {@link LedgerView#lineage} with which its client has compared its notes, if it keeps any
      */
-    record Submit(String ticket, Admit admit, @Nullable String repeats) implements Command {
+    record Submit(
+            String ticket,
+            Admit admit,
+            @Nullable String repeats,
+            @Nullable String comparedWith) implements Command {
         public Submit(String ticket, Admit admit) {
-            this(ticket, admit, null);
+            this(ticket, admit, null, null);
         }
 
         /** Begins the name of a submission whose client gave no ticket, and which may so be a repeat of any other. */

@@ -187,7 +187,7 @@ public final class Indexes {
             case Amendment.Forgotten forgotten ->
                 heldBy(index, forgotten.run()).ifPresent(held -> put(index, held.run(), Origin.FORGOTTEN, null));
             case Amendment.Exempted _, Amendment.Opened _ -> exemptions.add(amendment);
-            case Amendment.Founded _ -> {}
+            case Amendment.Founded _, Amendment.Separated _ -> {}
         }
     }
 
@@ -216,7 +216,8 @@ public final class Indexes {
             case Amendment.Adopted adopted -> Optional.of(adopted.run());
             case Amendment.Skipped skipped -> Optional.of(skipped.run());
             case Amendment.Forgotten forgotten -> Optional.of(forgotten.run());
-            case Amendment.Exempted _, Amendment.Opened _, Amendment.Founded _ -> Optional.empty();
+            case Amendment.Exempted _, Amendment.Opened _, Amendment.Founded _, Amendment.Separated _ ->
+                Optional.empty();
         };
     }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.Priority;
 import reckon.plan.Project;
@@ -224,6 +225,27 @@ public interface LedgerView {
                                         + " was restored from an older backup, restore a later one, or pass over those"
                                         + " numbers with `reckon series advance %1$s %2$d`.")
                                 .formatted(seen.getKey(), seen.getValue())));
+    }
+
+    /** Names this ledger and its warehouse since their last recovery, as a project sees them. */
+    default String lineage(String project) {
+        return warehouse().map(mark -> mark.warehouseId() + "." + mark.epoch()).orElse("") + "." + ledgerId() + "."
+                + project;
+    }
+
+    /**
+     * A client chooses its notes and its {@link Terms#lastSeen} by what it was told before it submitted. That counts only in the
+     * lineage which told it. The repeat of a key's run draws no number.
+     */
+    default Optional<Reply.Refused> unlessComparedHere(String key, @Nullable String comparedWith) {
+        return comparedWith == null
+                        || comparedWith.equals(lineage(ownerOf(key)))
+                        || unfailedRun(key).isPresent()
+                ? Optional.empty()
+                : Optional.of(
+                        new Reply.Refused(
+                                Reply.Reason.COMPARED_ELSEWHERE,
+                                "the cluster has been recovered, or is another one, since this client compared its notes with it"));
     }
 
     /** The receipts of runs that this ledger never committed, or never retired. While there are any, nothing may be admitted. */

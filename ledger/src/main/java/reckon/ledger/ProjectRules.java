@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
@@ -12,6 +13,7 @@ import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.index.AdoptAdvice;
 import reckon.plan.index.Amendment;
+import reckon.plan.index.IndexUse;
 import reckon.plan.published.RunProfile;
 
 /**
@@ -71,7 +73,34 @@ record ProjectRules(Book book) {
                 .map(_ -> new Refused(
                         Reason.INVALID,
                         "The key '%s' is %s, and the run was planned %s. Submit it again."
-                                .formatted(key, Project.describe(owner), Project.describe(profile.project()))));
+                                .formatted(key, Project.describe(owner), Project.describe(profile.project()))))
+                .or(() -> owner.isEmpty() && profile.indexes() != null
+                        ? unlessProjectIsThere(key, profile.use())
+                        : Optional.empty());
+    }
+
+    /**
+     * A restore can lose a project, and its series then come back without it. Outside projects a slash is a character like any
+     * other, so this refuses only a prefix that nothing there has used, and that the run's own SQL does not spell.
+     */
+    private Optional<Refused> unlessProjectIsThere(String key, IndexUse use) {
+        String name = Project.namedBy(key);
+        Predicate<String> hasPrefix = text -> Project.namedBy(text).equals(name);
+        if (!Project.isName(name)
+                || Lists.join(use.series(), use.seriesPrefixes()).stream().anyMatch(hasPrefix)) {
+            return Optional.empty();
+        }
+        return book.series().tailMap(Project.prefixOf(name)).keySet().stream()
+                .findFirst()
+                .filter(hasPrefix)
+                .filter(_ -> book.published(Project.NONE).all().stream()
+                        .flatMap(run -> Stream.concat(Stream.of(run.key()), run.result().drawn().keySet().stream()))
+                        .noneMatch(hasPrefix))
+                .map(series -> new Refused(Reason.INVALID, """
+                        The key '%s' and the series '%s' look like a project's, but there is no project %s, so this run would use \
+                        the series, claims and tables outside all projects. If that is meant, give it a key with another beginning. \
+                        If a restore has lost the project, create it again, with its --input-root:
+                            reckon project create %3$s""".formatted(key, series, name)));
     }
 
     /** Where the series stand that a run of the project can draw from. */
@@ -98,12 +127,14 @@ record ProjectRules(Book book) {
             case Amendment.Exempted exempted -> exempted.project();
             case Amendment.Opened opened -> opened.project();
             case Amendment.Founded founded -> founded.project().name();
+            case Amendment.Separated separated -> book.ownerOf(separated.series());
         };
     }
 
     /**
      * Refuses a run that would begin a series or an index whose name is in use across the border between projects and
-     * the rest. Two projects have no such border, since many share one pipeline.
+     * the rest, or that would draw from a series which has gone on there. Two projects have no such border, since many share one
+     * pipeline.
      *
      * @param series the run's, as far as they are known
      */
@@ -118,7 +149,8 @@ record ProjectRules(Book book) {
                                 profile.use().declared().stream().map(index -> objectionToIndex(project, index)))
                         .flatMap(Optional::stream)
                         .findFirst()
-                        .map(message -> new Refused(Reason.ALREADY_BILLED, message)));
+                        .map(message -> new Refused(Reason.ALREADY_BILLED, message)))
+                .or(() -> new ContinuedSeries(book).unlessAhead(project, series));
     }
 
     Optional<Refused> unlessOwn(String project, Collection<String> series) {

@@ -73,6 +73,8 @@ public sealed interface Reply {
         /** It breaks a rule of the unique indexes, so it could be a second bill. */
         ALREADY_BILLED,
         ALREADY_REPLACED,
+        /** Its client has compared its notes with another ledger, or with this one before a recovery. */
+        COMPARED_ELSEWHERE,
         /** Pipelines read the run's tables. */
         STILL_READ,
         TOO_MANY_RUNS,

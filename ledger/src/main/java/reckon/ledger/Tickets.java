@@ -16,7 +16,9 @@ record Tickets(Book book) {
                         Reason.STALE_EXECUTION,
                         "the key's run has failed meanwhile, so this request needs a plan of its own");
             }
-            Reply reply = admissions.admit(submit.admit(), entries);
+            Reply reply = book.unlessComparedHere(submit.admit().key(), submit.comparedWith())
+                    .<Reply>map(refused -> refused)
+                    .orElseGet(() -> admissions.admit(submit.admit(), entries));
             if (reply instanceof Reply.Admitted(Run run, boolean attached)) {
                 book.note(new TicketRecord(submit.ticket(), run.id(), !attached, null, false));
             }

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reckon.plan.NewSeries;
 import reckon.plan.Priority;
 import reckon.plan.Project;
 import reckon.plan.RunFate;
+import reckon.plan.WarehouseMark;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
@@ -184,6 +187,118 @@ class ProjectRulesTest {
             assertThat(view.remembered("b/answer")).contains("text");
             assertThat(view.runEver(failed)).isPresent();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', a/", "a/, ''"})
+    void aSeriesThatHasGoneOnAcrossTheBorderDrawsOnlyWhereItIsFurthest(String from, String to) {
+        assertThat(draw(from + "mon", from + "INV", 2)).isEqualTo("1 to 2");
+        apply(new Command.StartSeries(to + "INV", 2));
+        assertThat(draw(to + "tue", to + "INV", 2)).isEqualTo("3 to 4");
+
+        assertThat(draw(from + "mon-b", from + "INV", 2)).contains("reckon series advance " + from + "INV 4\n");
+        apply(new Command.AdvanceSeries(from + "INV", 4));
+        assertThat(draw(from + "mon-b", from + "INV", 2)).isEqualTo("5 to 6");
+        assertThat(draw(to + "wed", to + "INV", 1)).contains("reckon series advance " + to + "INV 6\n");
+        apply(new Command.AdvanceSeries(to + "INV", 6));
+        assertThat(draw(to + "wed", to + "INV", 1)).isEqualTo("7 to 7");
+    }
+
+    @Test
+    void aSeriesThatWasContinuedFromAnOldNumberIsRefusedUntilItIsCalledSeparate() {
+        draw("mon", "INV", 5);
+        apply(new Command.StartSeries("a/INV", 2));
+        assertThat(draw("a/tue", "a/INV", 9)).contains("series advance a/INV 5", "series separate a/INV`");
+
+        apply(new Command.Amend(List.of(new Amendment.Batch(1, 1, List.of(new Amendment.Separated("a/INV")))), null));
+        assertThat(draw("a/tue", "a/INV", 9)).isEqualTo("3 to 11");
+        assertThat(draw("tue", "INV", 1)).isEqualTo("6 to 6");
+    }
+
+    @Test
+    void ofTwoRunsAtEqualEndsOfAContinuedSeriesOnlyTheFirstCommits() {
+        draw("mon", "INV", 2);
+        apply(new Command.StartSeries("a/INV", 2));
+        admit("late");
+
+        assertThat(draw("a/tue", "a/INV", 1)).isEqualTo("3 to 3");
+        assertThat(numbersOf("late", "INV", 1)).contains("has gone on as 'a/INV'");
+    }
+
+    @Test
+    void seriesThatBeganBelowAnEarlierOneOrInTwoProjectsContinueNothing() {
+        apply(new Command.StartSeries("INV", 1000));
+        draw("mon", "INV", 2);
+        apply(new Command.StartSeries("a/INV", 0));
+        apply(new Command.StartSeries("b/INV", 40));
+
+        for (int night = 0; night < 2; night++) {
+            assertThat(draw("a/" + night, "a/INV", 1)).matches("\\d+ to \\d+");
+            assertThat(draw("b/" + night, "b/INV", 2000)).matches("\\d+ to \\d+");
+            assertThat(draw("night-" + night, "INV", 1)).matches("\\d+ to \\d+");
+        }
+    }
+
+    @Test
+    void aKeyWhoseProjectIsLostDoesNotRunOutside() {
+        apply(new Command.AdvanceSeries("lost/INV", 6));
+
+        assertThat(refusalIn(apply(admission("lost/wed")))).endsWith("\n    reckon project create lost");
+        apply(new Command.Declare("lost", List.of(), true));
+        assertThat(draw("lost/wed", "lost/INV", 1)).isEqualTo("7 to 7");
+    }
+
+    @Test
+    void slashesInKeysAndSeriesOutsideProjectsAreOrdinary() {
+        admit("2027/01");
+        apply(new Command.Cancel("2027/01"));
+        apply(new Command.StartSeries("eu/INV", 41));
+        var spelt = new IndexUse(List.of(), List.of(), List.of("eu/INV"), List.of(), new Waivers(false, true));
+        RunProfile profile = new RunProfile(true, List.of("bills"), List.of(), null, null, spelt);
+        apply(new Command.Admit("eu/mon", "", true, index, 0, new byte[0], profile, List.of()));
+
+        assertThat(numbersOf("eu/mon", "eu/INV", 1)).isEqualTo("42 to 42");
+        admit("eu/report");
+    }
+
+    @Test
+    void aSubmissionCountsOnlyInTheLineageWithWhichItsNotesWereCompared() {
+        apply(new Command.Bind(new WarehouseMark("w", 1, 1), new TreeMap<>()));
+        String before = ledger.view().lineage("a");
+        assertThat(apply(new Command.Submit("1", admission("a/mon"), null, before)))
+                .isInstanceOf(Reply.Admitted.class);
+        assertThat(apply(new Command.Submit("2", admission("b/mon"), null, before)))
+                .isInstanceOf(Reply.Refused.class);
+
+        apply(new Command.Bind(new WarehouseMark("w", 2, 2), new TreeMap<>()));
+        assertThat(apply(new Command.Submit("3", admission("a/tue"), null, before)))
+                .extracting("reason")
+                .isEqualTo(Reply.Reason.COMPARED_ELSEWHERE);
+        assertThat(ledger.view().run("a/tue")).isEmpty();
+        assertThat(apply(new Command.Submit("4", admission("a/mon"), null, before)))
+                .as("a repeat")
+                .isInstanceOf(Reply.Admitted.class);
+        assertThat(apply(new Command.Submit(
+                        "3", admission("a/tue"), null, ledger.view().lineage("a"))))
+                .isInstanceOf(Reply.Admitted.class);
+    }
+
+    /** Gives the numbers of the published run, or its refusal. */
+    private String draw(String key, String series, long count) {
+        admit(key);
+        return numbersOf(key, series, count);
+    }
+
+    private String numbersOf(String key, String series, long count) {
+        String id = run(key).id();
+        var seen = ledger.view().execution(id).orElseThrow().series();
+        if (apply(new Command.Publish(id, 1, 0, seen, new TreeMap<>(Map.of(series, count)), List.of(), "{}"))
+                instanceof Reply.Refused refused) {
+            return refused.message();
+        }
+        apply(new Command.MarkPublished(id, null));
+        Receipt.Numbers numbers = run(key).result().drawn().get(series);
+        return numbers.first() + " to " + numbers.last();
     }
 
     private Reply apply(Command command) {

@@ -88,7 +88,7 @@ class TicketsTest {
         ledger.apply(new Command.Fail(id, 1, "bad row", ""));
 
         ledger.assertRefused(
-                new Command.Submit("repeat", ledger.admission("night", "a", false, writes("bills")), id),
+                new Command.Submit("repeat", ledger.admission("night", "a", false, writes("bills")), id, null),
                 "a plan of its own");
         assertThat(submit("repeat").state()).isEqualTo(Run.State.RUNNING);
     }

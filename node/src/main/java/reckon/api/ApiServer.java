@@ -144,6 +144,8 @@ public final class ApiServer implements AutoCloseable {
             String scheme = server instanceof HttpsServer ? "https://" : "http://";
             exchange.getResponseHeaders().set("Location", scheme + e.leader() + exchange.getRequestURI());
             return new Reply(307, new Refusal(String.valueOf(e.getMessage()), e.leader()));
+        } catch (CompareAgainException e) {
+            return refuse(CompareAgainException.STATUS, String.valueOf(e.getMessage()));
         } catch (QueueFullException e) {
             return new Reply(503, Map.of("error", String.valueOf(e.getMessage()), "queue_full", true));
         } catch (ForbiddenException e) {

@@ -57,7 +57,7 @@ public record Request(List<String> arguments, Map<String, String> query, String 
     /** For a POST, where {@code ?dry_run=true} would otherwise publish. */
     void requireNoOptionInQuery() {
         for (String name : query.keySet()) {
-            if (!List.of("", "wait", "ticket").contains(name)) {
+            if (!List.of("", "wait", "ticket", "compared_with").contains(name)) {
                 throw new ReckonException(
                         ReckonException.Kind.USAGE,
                         "a POST's address takes only `wait` and `ticket`, and not `" + name

@@ -176,7 +176,13 @@ record CoordinatorApi(
             pipeline.overrides().forEach(field -> caller.require(TokenRole.OPERATOR, "A run with `" + field + "`"));
         }
         try {
-            return leader.views().status(leader.admission().admit(pipeline, submissionIdOf(request), caller.name()));
+            return leader.views()
+                    .status(leader.admission()
+                            .admit(
+                                    pipeline,
+                                    submissionIdOf(request),
+                                    caller.name(),
+                                    request.query().get("compared_with")));
         } catch (QueueFullException e) {
             announce(request);
             throw e;

@@ -2,11 +2,13 @@ package reckon.coordinator;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import reckon.api.Caller;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.commit.Recovery;
@@ -16,7 +18,10 @@ import reckon.coordinator.member.Peers;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.ledger.Token;
 import reckon.net.Address;
+import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.published.Publication;
 import reckon.plan.published.Receipt;
@@ -37,7 +42,19 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
         }
     }
 
-    private record CaughtUp(int learntRuns, SortedMap<String, Long> series) {}
+    /** @param keepTokens whether the operator knows that the ledger has lost no revocation */
+    record Wish(Boolean acceptLoss, List<String> publish, List<String> discard, Boolean keepTokens) {
+        Wish {
+            keepTokens = Objects.requireNonNullElse(keepTokens, false);
+        }
+    }
+
+    private record CaughtUp(
+            int learntRuns,
+            SortedMap<String, Long> series,
+            List<String> projects,
+            List<String> revokedTokens,
+            List<String> validTokens) {}
 
     List<Route> routes() {
         return List.of(
@@ -48,16 +65,37 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                         _ -> Optional.of(await(majority.ledger().recover()))),
                 Route.post(
                         "/v1/coordinators/catch-up",
-                        request -> Optional.of(catchUp(request.bodyAs(Recovery.Choices.class)))),
+                        request -> Optional.of(catchUp(request.bodyAs(Wish.class), request.caller()))),
                 Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument()))
                         .inProjects(Route.Reach.OWN_NAMES));
     }
 
-    private CaughtUp catchUp(Recovery.Choices choices) {
+    /**
+     * A ledger that was restored with its warehouse shows nothing of the revocations that both have lost. So the tokens go,
+     * but for the one that waits for this answer.
+     */
+    private CaughtUp catchUp(Wish wish, Caller caller) {
         Publisher publisher = leadership.get().publisher();
-        int learnt = publisher.recover(choices);
+        List<String> before = validTokens();
+        int learnt = publisher.recover(new Recovery.Choices(wish.acceptLoss(), wish.publish(), wish.discard()));
+        validTokens().stream()
+                .filter(name -> !wish.keepTokens() && !name.equals(caller.name()))
+                .forEach(name -> majority.require(new Command.Revoke(name)));
         majority.changes().signal();
-        return new CaughtUp(learnt, publisher.shownSeries());
+        List<String> valid = validTokens();
+        return new CaughtUp(
+                learnt,
+                publisher.shownSeries(),
+                Lists.map(majority.read(LedgerView::projects), Project::name),
+                Lists.filter(before, name -> !valid.contains(name)),
+                valid);
+    }
+
+    private List<String> validTokens() {
+        return majority.read(LedgerView::tokens).stream()
+                .filter(token -> !token.revoked())
+                .map(Token::name)
+                .toList();
     }
 
     private Optional<RunStatus> makeVoid(Leadership leader, String key) {

@@ -29,6 +29,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.Lists;
+import reckon.plan.Project;
 import reckon.plan.WarehouseMark;
 import reckon.protocol.WorkerInfo;
 import reckon.raft.Standing;
@@ -125,10 +126,7 @@ record StatusApi(
                 leader.publisher().asFarAsRecorded(recorded.shown(read.series(), read.runs())),
                 Lists.filter(leader.catalog().lastKnown(), namespace -> caller.sees(namespace.pattern())),
                 warehouse(leader.publisher(), caller),
-                outdated.map(_ -> leader.publisher().isBehind()
-                                ? "the ledger is behind its warehouse"
-                                : "the ledger has not been compared with its warehouse since the start")
-                        .orElse(null));
+                outdated.map(_ -> whyNothingIsTold(leader)).orElse(null));
     }
 
     private static SortedMap<String, Long> seenBy(Caller caller, SortedMap<String, Long> series) {
@@ -140,22 +138,39 @@ record StatusApi(
     /**
      * @param warehouseId null until the ledger has a warehouse
      * @param project the caller's, or else that of the key which it has asked about
+     * @param lineage for a submission's {@code compared_with}; null, like all else, while the ledger may be behind
      */
     private record Series(
             @Nullable String warehouseId,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
-            SortedMap<String, Long> series) {}
+            SortedMap<String, Long> series,
+            @Nullable String lineage,
+            @Nullable String outdated) {}
 
+    /** It answers also if it can tell nothing, since it is the submission that decides whether to wait for the warehouse. */
     private Series series(Leadership leader, Request request) {
+        Optional<String> outdated = leader.publisher().whyOutdated();
+        if (outdated.isPresent()) {
+            return new Series(null, Project.NONE, new TreeMap<>(), null, whyNothingIsTold(leader));
+        }
         Caller caller = request.caller();
-        return new Series(
-                majority.read(LedgerView::warehouse)
-                        .map(WarehouseMark::warehouseId)
-                        .orElse(null),
-                caller.isConfined()
-                        ? caller.project()
-                        : majority.read(view -> view.ownerOf(request.query().getOrDefault("key", ""))),
-                leader.publisher().asFarAsRecorded(seenBy(caller, majority.read(LedgerView::series))));
+        return majority.read(view -> {
+            String project = caller.isConfined()
+                    ? caller.project()
+                    : view.ownerOf(request.query().getOrDefault("key", ""));
+            return new Series(
+                    view.warehouse().map(WarehouseMark::warehouseId).orElse(null),
+                    project,
+                    leader.publisher().asFarAsRecorded(seenBy(caller, view.series())),
+                    view.lineage(project),
+                    null);
+        });
+    }
+
+    private static String whyNothingIsTold(Leadership leader) {
+        return leader.publisher().isBehind()
+                ? "the ledger is behind its warehouse"
+                : "the ledger has not been compared with its warehouse since the start";
     }
 
     private ClusterStatus.Warehouse warehouse(Publisher publisher, Caller caller) {

@@ -16,8 +16,12 @@ public record Project(String name, List<String> inputRoots, long revision) {
     /** In place of a project's name, for all that lies outside projects. */
     public static final String NONE = "";
 
+    public static boolean isName(String name) {
+        return name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
+    }
+
     public static void checkName(String name) {
-        if (!name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}")) {
+        if (!isName(name)) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
                     "A project's name has 1 to 64 letters, digits, _ and -, and begins with a letter or digit");

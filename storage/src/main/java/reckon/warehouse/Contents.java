@@ -2,9 +2,12 @@ package reckon.warehouse;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import reckon.plan.Lists;
@@ -15,9 +18,17 @@ import reckon.s3.S3Store;
 /**
  * What the manifests of a warehouse say. One that cannot be read hides no other.
  *
- * @param receipts a run that is being deleted can have two
+ * @param receipts {@link Abridged}; a run that is being deleted can have two
+ * @param series the last number that any of them knew of each series
  */
-public record Contents(List<Receipt> receipts, List<Damage> damaged) {
+public record Contents(List<Receipt> receipts, List<Damage> damaged, SortedMap<String, Long> series) {
+    public Contents(List<Receipt> receipts, List<Damage> damaged) {
+        this(
+                receipts,
+                damaged,
+                receipts.stream().map(Receipt::seriesEnds).reduce(Collections.emptySortedMap(), Logbook::merged));
+    }
+
     /**
      * @param name the one that its run's key has in paths
      * @param isRefused whether the store only would not hand it out, which may last, as for an archived object
@@ -28,17 +39,21 @@ public record Contents(List<Receipt> receipts, List<Damage> damaged) {
     static Contents read(List<String> names, Function<String, Optional<Manifest>> reader) {
         List<Receipt> receipts = new ArrayList<>();
         List<Damage> damaged = new ArrayList<>();
-        for (Contents one : Requests.forEach(names, name -> read(name, reader))) {
+        SortedMap<String, Long> series = new TreeMap<>();
+        Requests.inOrder(names, name -> read(name, reader)).forEachOrdered(one -> {
             receipts.addAll(one.receipts);
             damaged.addAll(one.damaged);
-        }
-        return new Contents(receipts, damaged);
+            one.series.forEach((name, end) -> series.merge(name, end, Math::max));
+        });
+        return new Contents(receipts, damaged, series);
     }
 
     private static Contents read(String name, Function<String, Optional<Manifest>> reader) {
         try {
-            return new Contents(
-                    reader.apply(name).map(Manifest::receipt).stream().toList(), List.of());
+            return reader.apply(name)
+                    .map(Manifest::receipt)
+                    .map(found -> new Contents(List.of(Abridged.of(found)), List.of(), found.seriesEnds()))
+                    .orElseGet(() -> new Contents(List.of(), List.of()));
         } catch (ReckonException e) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
@@ -52,7 +67,10 @@ public record Contents(List<Receipt> receipts, List<Damage> damaged) {
     }
 
     public Contents plus(Contents later) {
-        return new Contents(Lists.join(receipts, later.receipts), Lists.join(damaged, later.damaged));
+        return new Contents(
+                Lists.join(receipts, later.receipts),
+                Lists.join(damaged, later.damaged),
+                Logbook.merged(series, later.series));
     }
 
     public boolean isDamaged(String key) {

@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -67,22 +68,35 @@ public final class Logbook {
             amendments = Objects.requireNonNullElse(amendments, List.of());
             holes = Objects.requireNonNullElse(holes, List.of());
         }
+
+        private Entry abridgedTo(SortedMap<String, Long> kept) {
+            return new Entry(mark, ledgerId, nonce, kept, run == null ? null : Abridged.of(run), amendments, holes);
+        }
     }
 
     /**
      * A part of the logbook.
      *
-     * @param entries oldest first, after those of any other warehouse that was copied into the same place
+     * @param entries oldest first, after those of any other warehouse that was copied into the same place. Their runs are
+     *     {@link Abridged}, and only the last and the known one have their series.
      * @param last the latest that can be read
      * @param length the number of the latest, whether it can be read or not
      * @param damage what is wrong with each that cannot, unless a recovery has gone on without it
+     * @param series the last number that any of the entries knew of each
      */
-    public record Reading(List<Entry> entries, @Nullable Entry last, long length, List<String> damage) {
-        /** The last number that any of the entries knows of each series. */
-        public SortedMap<String, Long> series() {
-            SortedMap<String, Long> all = new TreeMap<>();
-            entries.forEach(entry -> entry.series().forEach((name, end) -> all.merge(name, end, Math::max)));
-            return all;
+    public record Reading(
+            List<Entry> entries,
+            @Nullable Entry last,
+            long length,
+            List<String> damage,
+            SortedMap<String, Long> series) {
+        public Reading(List<Entry> entries, @Nullable Entry last, long length, List<String> damage) {
+            this(
+                    entries,
+                    last,
+                    length,
+                    damage,
+                    entries.stream().map(Entry::series).reduce(Collections.emptySortedMap(), Logbook::merged));
         }
 
         /**
@@ -188,16 +202,24 @@ public final class Logbook {
         }
         names.addAll(own.tailMap(first).values());
         SortedMap<String, String> damage = new ConcurrentSkipListMap<>();
-        List<Entry> entries = Requests.forEach(names, name -> unlessDamaged(name, damage)).stream()
+        List<Entry> entries = new ArrayList<>();
+        SortedMap<String, Long> series = new TreeMap<>();
+        Requests.inOrder(names, name -> unlessDamaged(name, damage))
                 .flatMap(Optional::stream)
-                .toList();
+                .forEachOrdered(entry -> {
+                    entry.series().forEach((name, end) -> series.merge(name, end, Math::max));
+                    if (!entries.isEmpty() && !entries.getLast().mark().equals(known)) {
+                        entries.add(entries.removeLast().abridgedTo(Collections.emptySortedMap()));
+                    }
+                    entries.add(entry.abridgedTo(entry.series()));
+                });
         damage.keySet().retainAll(own.values());
         entries.stream()
                 .filter(entry -> entry.mark().warehouseId().equals(id))
                 .forEach(entry -> entry.holes().forEach(givenUp -> damage.remove(nameOf(id, givenUp))));
         Entry last =
                 entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
-        return new Reading(entries, last, length, List.copyOf(damage.values()));
+        return new Reading(entries, last, length, List.copyOf(damage.values()), series);
     }
 
     /** @param onForeign is given the entries of other warehouses */
@@ -287,14 +309,19 @@ public final class Logbook {
     }
 
     /**
-     * Starts a new epoch, and gives the warehouse an identity if it has none. Empty if another writer came first.
+     * Starts a new epoch, and gives the warehouse an identity if it has none. Empty if another writer came first,
+     * or if the logbook must be read again under that identity.
      *
      * @param known the last entry that the ledger knows, which this copy of the warehouse may lack
      */
     public Optional<Entry> takeOver(
             Reading before, @Nullable WarehouseMark known, String ledgerId, SortedMap<String, Long> series) {
-        String id = identity()
-                .orElseGet(() -> identify(known == null ? UUID.randomUUID().toString() : known.warehouseId()));
+        String id = identity().orElseGet(() -> identify(known == null ? formerId(before) : known.warehouseId()));
+        if (before.last() == null
+                && before.entries().stream()
+                        .anyMatch(entry -> entry.mark().warehouseId().equals(id))) {
+            return Optional.empty();
+        }
         long epoch = before.entries().stream()
                 .mapToLong(entry -> entry.mark().epoch())
                 .reduce(known == null ? 0 : known.epoch(), Math::max);
@@ -312,6 +339,15 @@ public final class Logbook {
                                 List.of(),
                                 before.lacking()),
                         List.of());
+    }
+
+    /** Clients find their notes by the id, so a warehouse that has lost its identity takes that of its latest entry. */
+    private static String formerId(Reading found) {
+        return found.entries().stream()
+                .map(Entry::mark)
+                .max(Comparator.comparingLong(WarehouseMark::epoch).thenComparingLong(WarehouseMark::entry))
+                .map(WarehouseMark::warehouseId)
+                .orElseGet(() -> UUID.randomUUID().toString());
     }
 
     /**

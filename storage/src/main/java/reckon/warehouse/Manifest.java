@@ -41,11 +41,10 @@ record Manifest(Receipt receipt, List<OutputFile> files) {
         return receipt.runId().equals(run.runId());
     }
 
-    /** A void run keeps its key, even if its marker is all that the loss of a ledger has left of it. */
+    /** A void run keeps its key, even if its marker is all that the loss of a ledger has left of it. A retired one has billed. */
     boolean bars(Receipt run) {
-        return isOf(run)
-                ? isMarker()
-                : receipt.retention() == Retention.VOID && receipt.key().equals(run.key());
+        return receipt.retention() == Retention.VOID
+                && (isOf(run) || receipt.key().equals(run.key()));
     }
 
     byte[] bytes() {

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
@@ -247,13 +248,39 @@ final class S3Warehouse implements Warehouse {
     @Override
     public Contents placesBeyond(Collection<String> keys) {
         Set<String> known = Contents.namesOf(keys);
-        return contentsOf(store.listFolders(layout.warehouse()).stream()
-                .filter(name -> !known.contains(name))
-                .toList());
+        List<String> names = Lists.filter(store.listFolders(layout.warehouse()), name -> !known.contains(name));
+        return Contents.read(names, name -> readAny(manifestIn(name), false).flatMap(S3Warehouse::unlessFreeOrVoid));
+    }
+
+    /** A backup can have a retired run's marker and lack its tombstone, so the marker alone tells of a retirement that has begun. */
+    private static Optional<Manifest> unlessFreeOrVoid(Manifest found) {
+        if (isPlaceholder(found) || found.receipt().retention() == Retention.VOID) {
+            return Optional.empty();
+        }
+        return Optional.of(found.isMarker() ? Manifest.marker(found.receipt().with(Retention.RETIRING)) : found);
+    }
+
+    /** A run's tombstone takes the place of its marker. */
+    @Override
+    public Contents contents() {
+        Contents all = Warehouse.super.contents();
+        Set<String> ended = all.receipts().stream()
+                .filter(S3Warehouse::hasNoFiles)
+                .map(Receipt::runId)
+                .collect(toSet());
+        return new Contents(
+                Lists.filter(
+                        all.receipts(), run -> run.retention() != Retention.RETIRING || !ended.contains(run.runId())),
+                all.damaged(),
+                all.series());
+    }
+
+    private S3Address manifestIn(String name) {
+        return layout.warehouse().resolve(name + "/" + Manifest.FILE_NAME);
     }
 
     private Contents contentsOf(List<String> names) {
-        return Contents.read(names, name -> read(layout.warehouse().resolve(name + "/" + Manifest.FILE_NAME), false));
+        return Contents.read(names, name -> read(manifestIn(name), false));
     }
 
     @Override

@@ -327,7 +327,8 @@ class FolderWarehouseTest extends WarehouseContract {
     void placeThatCannotBeExaminedIsNotTakenForNoRun() throws IOException {
         warehouse().publish(stageRun("run-1", "monday"));
         Files.writeString(folder.resolve("README"), "no run");
-        assertThat(warehouse().receipts()).containsExactly(receipt("run-1", "monday"));
+        assertThat(warehouse().receipts())
+                .containsExactly(receipt("run-1", "monday").abridged());
 
         Files.createSymbolicLink(folder.resolve("tuesday"), folder.resolve("tuesday"));
         assertThatThrownBy(() -> warehouse().receipts()).hasMessageContainingAll("Cannot read", "tuesday");
@@ -363,7 +364,7 @@ class FolderWarehouseTest extends WarehouseContract {
         });
         Receipt retired = run.receipt().with(Retention.RETIRED);
         new FolderWarehouse(folder, full).retire(retired);
-        assertThat(warehouse().receipts()).containsExactly(retired);
+        assertThat(warehouse().receipts()).containsExactly(retired.abridged());
     }
 
     @Test
@@ -378,7 +379,8 @@ class FolderWarehouseTest extends WarehouseContract {
     @Test
     void readsAWarehouseOfFormat1AndRefusesALaterFormat() throws IOException {
         PathUtils.copyDirectory(Path.of("src/test/resources/format-1/warehouse"), folder);
-        assertThat(warehouse().receipts()).containsExactly(receipt("run-1", "night"));
+        assertThat(warehouse().receipts())
+                .containsExactly(receipt("run-1", "night").abridged());
         assertThat(visible()).isEqualTo(WHOLE);
 
         Files.writeString(folder.resolve("night/_run.json"), "{\"format\": 99}");

@@ -55,7 +55,8 @@ abstract class WarehouseContract {
         warehouse().publish(run);
         warehouse().publish(run);
         assertThat(visible()).isEqualTo(WHOLE);
-        assertThat(warehouse().receipts()).containsExactly(run.receipt());
+        assertThat(warehouse().receipts()).containsExactly(run.receipt().abridged());
+        assertThat(warehouse().contents().series()).isEqualTo(run.receipt().seriesEnds());
         assertThat(warehouse().find("night").orElseThrow().location())
                 .isEqualTo(warehouse().locationOf("night"));
     }
@@ -80,7 +81,9 @@ abstract class WarehouseContract {
         Receipt deletedByHand = receipt("run-0", "gone").with(Retention.RETIRED);
         List.of(retired, retired, deletedByHand).forEach(warehouse()::retire);
 
-        assertThat(warehouse().receipts()).containsExactlyInAnyOrder(retired, deletedByHand);
+        assertThat(warehouse().receipts()).containsExactlyInAnyOrder(retired.abridged(), deletedByHand.abridged());
+        assertThat(warehouse().contents().series())
+                .isEqualTo(Logbook.merged(retired.seriesEnds(), deletedByHand.seriesEnds()));
         assertThat(warehouse().find("night")).isEmpty();
         assertThat(staged()).isEmpty();
     }

@@ -76,6 +76,7 @@ class RolesTest {
                     "POST /v1/runs/X/void",
                     "POST /v1/series/X",
                     "POST /v1/series/X/advance",
+                    "POST /v1/series/X/separate",
                     "POST /v1/indexes/adopt",
                     "POST /v1/indexes/X/forget",
                     "POST /v1/indexes/X/start",

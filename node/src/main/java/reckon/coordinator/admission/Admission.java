@@ -3,6 +3,7 @@ package reckon.coordinator.admission;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
@@ -49,8 +50,16 @@ public final class Admission {
         waitingRun = new WaitingRun(majority, intake, planner.requests(), same);
     }
 
-    /** @param ticket equal for the repeats of one submission */
+    /** For the leader's own runs. */
     public Run admit(PipelineRequest request, String ticket, String submitter) {
+        return admit(request, ticket, submitter, null);
+    }
+
+    /**
+     * @param ticket equal for the repeats of one submission
+     * @param comparedWith as in {@link Command.Submit}
+     */
+    public Run admit(PipelineRequest request, String ticket, String submitter, @Nullable String comparedWith) {
         String key = Submission.keyOf(request, ticket);
         Optional<Reply> known = majority.read(view -> view.answerTo(ticket, key));
         if (known.isPresent()) {
@@ -58,7 +67,7 @@ public final class Admission {
         }
         Instant now = Instant.now();
         try {
-            return admit(new Ticket(ticket, Submission.of(key, request, now), submitter));
+            return admit(new Ticket(ticket, Submission.of(key, request, now), submitter, comparedWith));
         } catch (ReckonException e) {
             throw request.dryRun() || RecoveryNeeded.caused(e) ? e : refuse(key, now, ticket, e);
         }

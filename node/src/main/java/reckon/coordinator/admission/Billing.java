@@ -53,12 +53,13 @@ public record Billing(PipelineRequest request, Pipeline pipeline, Revisable.Plan
                         Planning.publishedPaths(stages().sources()),
                         request.replaces(),
                         new Night(
-                                request.timeZone(),
-                                Night.hashOf(List.of(request.sql(), request.variables(), files)),
-                                formerDigest,
-                                read.hashes(),
-                                read.periods(),
-                                ""),
+                                        request.timeZone(),
+                                        Night.hashOf(List.of(request.sql(), request.variables(), files)),
+                                        formerDigest,
+                                        read.hashes(),
+                                        read.periods(),
+                                        "")
+                                .excluding(request.exclude()),
                         new IndexUse(
                                 Lists.map(pipeline.indexes(), Claims::of),
                                 pipeline.claimed(),

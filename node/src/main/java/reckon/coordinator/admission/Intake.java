@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reckon.api.CompareAgainException;
 import reckon.api.NotLeaderException;
 import reckon.api.QueueFullException;
 import reckon.coordinator.commit.Publisher;
@@ -65,8 +66,11 @@ final class Intake {
         if (publisher.isClosed()) {
             throw majority.notLeader();
         }
-        var submit =
-                new Command.Submit(ticket.id, admit.on(ticket.submission.terms().by(ticket.submitter)), repeatedRunId);
+        var submit = new Command.Submit(
+                ticket.id,
+                admit.on(ticket.submission.terms().by(ticket.submitter)),
+                repeatedRunId,
+                ticket.comparedWith);
         return admitted(ticket.laps.time("ledger", () -> majority.apply(submit)));
     }
 
@@ -75,6 +79,7 @@ final class Intake {
             throw switch (refused.reason()) {
                 case ENDED -> Ticket.ended(refused.message());
                 case STALE_EXECUTION -> new NotLeaderException(refused.message(), null);
+                case COMPARED_ELSEWHERE -> new CompareAgainException(refused.message());
                 case TOO_MANY_RUNS -> new QueueFullException(refused.message());
                 default -> Majority.asMistake(refused);
             };

@@ -17,6 +17,8 @@ record Preflight(Majority majority, Publisher publisher) {
     <T> T around(Ticket ticket, Supplier<T> planning) {
         String key = ticket.submission.key();
         ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
+        // Whatever else might be said of it rests on the same comparison.
+        majority.read(view -> view.unlessComparedHere(key, ticket.comparedWith)).ifPresent(Intake::admitted);
         LastSeen.require(ticket.submission.request(), majority);
         CompletableFuture<String> place = Parallel.start("place-check", () -> {
             publisher.checkPlaceOf(key);

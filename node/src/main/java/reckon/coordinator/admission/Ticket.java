@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reckon.coordinator.member.Laps;
 import reckon.ledger.Announcement;
+import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.plan.ReckonException;
 
@@ -26,6 +28,9 @@ public final class Ticket {
     /** The name of its token. */
     public final String submitter;
 
+    /** As in {@link Command.Submit}. */
+    final @Nullable String comparedWith;
+
     final Laps laps = new Laps();
 
     private volatile boolean cancelled;
@@ -33,6 +38,11 @@ public final class Ticket {
     private volatile String waitingFor = "its plan, which needs workers and its input";
 
     Ticket(String id, Submission submission, String submitter) {
+        this(id, submission, submitter, null);
+    }
+
+    Ticket(String id, Submission submission, String submitter, @Nullable String comparedWith) {
+        this.comparedWith = comparedWith;
         this.submitter = submitter;
         this.id = id;
         this.submission = submission;

@@ -66,8 +66,12 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 .adoptFromItsFiles(run, names);
     }
 
-    /** A damaged record is reported when the input is checked against it. */
+    /** Up to release 0.18.0 only the record had them. A damaged one is reported when the input is checked against it. */
     private List<String> excludedBy(Run run) {
+        Night night = run.profile().night();
+        if (night != null && !night.excluded().isEmpty()) {
+            return night.excluded();
+        }
         try {
             return EarlierInput.ifKept(builder.warehouse().records(), run)
                     .map(record -> Mounts.of(record.root()).excluded())

@@ -1,6 +1,7 @@
 package reckon.coordinator.project;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ import reckon.plan.index.Amendment;
 import reckon.warehouse.Warehouse;
 
 /**
- * The routes that declare and list projects.
+ * The routes that declare and list projects, and that keep their series apart from the others.
  *
  * @param publisher throws unless this coordinator leads
  */
@@ -45,7 +46,18 @@ public record ProjectApi(Majority majority, String warehouseAddress, Supplier<Pu
                 Route.get("/v1/projects", request -> Optional.of(list(request.caller())))
                         .inProjects(Route.Reach.OWN_PART),
                 Route.post("/v1/projects/*", request -> Optional.of(declare(request, true))),
-                Route.post("/v1/projects/*/update", request -> Optional.of(declare(request, false))));
+                Route.post("/v1/projects/*/update", request -> Optional.of(declare(request, false))),
+                Route.post("/v1/series/*/separate", request -> Optional.of(separate(request.argument())))
+                        .inProjects(Route.Reach.OWN_NAMES));
+    }
+
+    private Map<String, String> separate(String series) {
+        publisher.get().requireInStep();
+        if (majority.readFresh(view -> view.committedEndOf(series)).isEmpty()) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "There is no series '" + series + "'");
+        }
+        publisher.get().amend(List.of(new Amendment.Separated(series)));
+        return Map.of("separate", series);
     }
 
     private Listing list(Caller caller) {

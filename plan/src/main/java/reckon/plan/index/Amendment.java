@@ -107,6 +107,14 @@ public sealed interface Amendment {
         }
     }
 
+    /** The series continues no other, although one across a project's border has its name and some of its numbers. */
+    record Separated(String series) implements Amendment {
+        @Override
+        public String index() {
+            return "";
+        }
+    }
+
     /** Those that were made together, by the logbook's entry of this epoch and number. */
     record Batch(long epoch, long entry, List<Amendment> amendments) {
         public static final Comparator<Batch> OLDEST_FIRST =

@@ -18,6 +18,7 @@ import reckon.plan.Json;
  * @param values of those variables, the ones that are days or months; releases 0.5.0 to 0.8.0 added hashes of the others
  * @param input the name of its {@link InputRecord} in the warehouse; empty before the commit, or without input
  * @param account the name of its {@link RunAccount} there; empty before the commit, and up to release 0.9.0
+ * @param excluded the globs of the files that it left out, since its records can be lost; empty up to release 0.18.0
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record Night(
@@ -32,7 +33,8 @@ public record Night(
         boolean mayOverlap,
         List<String> leavesOut,
         String covers,
-        List<Sampled> sources) {
+        List<Sampled> sources,
+        List<String> excluded) {
 
     private static final int HASH_DIGITS = 32;
 
@@ -51,6 +53,7 @@ public record Night(
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
         covers = Objects.requireNonNullElse(covers, "");
         sources = Objects.requireNonNullElse(sources, List.of());
+        excluded = Objects.requireNonNullElse(excluded, List.of());
     }
 
     public Night(
@@ -60,7 +63,20 @@ public record Night(
             SortedMap<String, String> variables,
             SortedMap<String, String> values,
             String input) {
-        this(timeZone, request, formerDigest, variables, values, input, "", "", false, List.of(), "", List.of());
+        this(
+                timeZone,
+                request,
+                formerDigest,
+                variables,
+                values,
+                input,
+                "",
+                "",
+                false,
+                List.of(),
+                "",
+                List.of(),
+                List.of());
     }
 
     /** The recipe of all of a night's hashes. */
@@ -68,7 +84,15 @@ public record Night(
         return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(value)).substring(0, HASH_DIGITS);
     }
 
+    public Night excluding(List<String> globs) {
+        return with(input, account, globs);
+    }
+
     public Night withRecords(String inputRecord, String accountRecord) {
+        return with(inputRecord, accountRecord, excluded);
+    }
+
+    private Night with(String inputRecord, String accountRecord, List<String> globs) {
         return new Night(
                 timeZone,
                 request,
@@ -81,6 +105,7 @@ public record Night(
                 false,
                 List.of(),
                 "",
-                List.of());
+                List.of(),
+                globs);
     }
 }

@@ -79,6 +79,13 @@ public record Receipt(
         });
     }
 
+    /** With the ends of its own series alone. */
+    public Receipt abridged() {
+        SortedMap<String, Long> own = new TreeMap<>(seriesEnds);
+        own.keySet().retainAll(drawn.keySet());
+        return with(profile, retention, drawn, own);
+    }
+
     /** Of a void run whose numbers go to later runs. */
     public Receipt withoutNumbers() {
         return with(profile, Retention.VOID, new TreeMap<>(), new TreeMap<>());

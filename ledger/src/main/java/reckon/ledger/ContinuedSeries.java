@@ -1,0 +1,103 @@
+package reckon.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.ledger.Reply.Reason;
+import reckon.ledger.Reply.Refused;
+import reckon.plan.Project;
+import reckon.plan.index.AdoptAdvice;
+import reckon.plan.index.Amendment;
+
+/**
+ * {@code INV} and {@code acme/INV} give out one sequence of numbers if the later of them was started where the other had begun,
+ * or beyond. Only the one that is further may then draw. All of that follows from the runs, so it holds after any restore, and
+ * for what earlier releases have moved. See journal/continued-series.md.
+ */
+record ContinuedSeries(Book book) {
+    /** @param further has the same name across the border, and has given out more */
+    private record Pair(String own, String further, long furtherEnd) {}
+
+    /** @param after the number before the first that a run has drawn */
+    private record Start(long after, long atMillis) {
+        boolean continues(Start other) {
+            return atMillis > other.atMillis && after > 0 && after >= other.after;
+        }
+
+        Start earliest(Start other) {
+            return after <= other.after ? this : other;
+        }
+    }
+
+    Optional<Refused> unlessAhead(String project, Collection<String> series) {
+        List<Pair> pairs = pairsOf(project, Set.copyOf(series));
+        Map<String, Start> starts = startsOf(pairs.stream().flatMap(pair -> Stream.of(pair.own, pair.further)));
+        return pairs.stream()
+                .flatMap(pair -> continuationIn(pair, starts).map(later -> refusal(pair, later)).stream())
+                .findFirst();
+    }
+
+    private List<Pair> pairsOf(String project, Set<String> series) {
+        Stream<Map.Entry<String, String>> twins = !project.isEmpty() || series.isEmpty()
+                ? series.stream()
+                        .sorted()
+                        .map(name -> Map.entry(name, Project.shortName(project, name)))
+                        .filter(twin -> book.ownerOf(twin.getValue()).isEmpty())
+                : book.projects().stream()
+                        .flatMap(other -> book.committedSeriesIn(other.name()).keySet().stream()
+                                .map(name -> Map.entry(Project.shortName(other.name(), name), name)))
+                        .filter(twin -> series.contains(twin.getKey()));
+        return twins.map(twin -> new Pair(twin.getKey(), twin.getValue(), endOf(twin.getValue())))
+                .filter(pair -> pair.furtherEnd > endOf(pair.own))
+                .toList();
+    }
+
+    private long endOf(String name) {
+        return book.committedEndOf(name).orElse(0L);
+    }
+
+    /** A series from which no run has drawn begins where it stands, and after all others. */
+    private Map<String, Start> startsOf(Stream<String> names) {
+        Map<String, Start> starts = new HashMap<>();
+        names.collect(Collectors.groupingBy(book::ownerOf, Collectors.toSet())).forEach((project, own) -> {
+            own.forEach(name -> starts.put(name, new Start(endOf(name), Long.MAX_VALUE)));
+            for (Run run : book.published(project).looking(look -> Look.meet(look.drawn(), own))) {
+                run.result()
+                        .drawn()
+                        .forEach((name, numbers) -> starts.computeIfPresent(
+                                name,
+                                (_, known) -> known.earliest(new Start(numbers.first() - 1, run.admittedAtMillis()))));
+            }
+        });
+        return starts;
+    }
+
+    /** The one of the two that continues the other, unless an operator has said that it does not. */
+    private Optional<String> continuationIn(Pair pair, Map<String, Start> starts) {
+        Start own = requireNonNull(starts.get(pair.own));
+        Start further = requireNonNull(starts.get(pair.further));
+        return Optional.ofNullable(own.continues(further) ? pair.own : further.continues(own) ? pair.further : null)
+                .filter(later -> book.amendments().stream()
+                        .noneMatch(batch -> batch.amendments().contains(new Amendment.Separated(later))));
+    }
+
+    private static Refused refusal(Pair pair, String later) {
+        return new Refused(Reason.SERIES_MOVED, """
+                The series '%s' has gone on as '%s', which stands at %d, so this run would give out numbers again. Check the \
+                beginning of its key. If it belongs here, as the correction of an older night does, pass over those numbers:
+                    reckon series advance %s
+                If the two are separate, and may have equal numbers, an operator says so with `reckon series separate %s`.""".formatted(
+                        pair.own,
+                        pair.further,
+                        pair.furtherEnd,
+                        AdoptAdvice.words(List.of(pair.own, Long.toString(pair.furtherEnd))),
+                        AdoptAdvice.words(List.of(later))));
+    }
+}
