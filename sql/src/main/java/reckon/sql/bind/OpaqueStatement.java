@@ -50,6 +50,7 @@ record OpaqueStatement(
     Relation wrap(Definition definition, List<Fragment.Edit> sources, JsonNode plan, String construct) {
         List<JsonNode> nodes = Nodes.all(plan);
         checkPlan(nodes, construct);
+        context.zonedTimes().refuseIn(nodes, construct);
         PlannedOnly.formIn(plan, context).ifPresent(form -> {
             throw cannotShare(construct, form);
         });

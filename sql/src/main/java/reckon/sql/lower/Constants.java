@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -13,7 +14,6 @@ import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
-import reckon.sql.Untranslatable;
 import reckon.sql.database.Session;
 import reckon.sql.database.Types;
 import reckon.sql.write.SqlWriter;
@@ -21,6 +21,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads and folds constants, so that the planner and the scanner meet plain literals as DuckDB prints them. */
 public final class Constants {
+    private static final int GREATEST_OFFSET_SECONDS = 16 * 3600 - 1;
+
     /** A longer value stays a call, such as {@code repeat('x', 1000000)}, to keep the plan small. */
     private static final int LONGEST_FOLDED = 1_000;
 
@@ -73,7 +75,7 @@ public final class Constants {
                         type,
                         new UUID(bits.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE, bits.longValue()).toString());
             }
-            case TIMETZ -> throw new Untranslatable("a constant of type " + type);
+            case TIMETZ -> zonedTime(value.asLong(), type);
         };
     }
 
@@ -82,6 +84,18 @@ public final class Constants {
         return IntStream.range(0, children.size())
                 .mapToObj(i -> read(children.get(i), type.children().get(type.kind() == Kind.STRUCT ? i : 0)))
                 .toList();
+    }
+
+    /** The lowest 24 bits count the seconds down from the greatest offset. */
+    private Expr zonedTime(long bits, Type type) {
+        long seconds = GREATEST_OFFSET_SECONDS - (bits & 0xFFFFFF);
+        long size = Math.abs(seconds);
+        String offset = String.format(
+                Locale.ROOT, "%s%02d:%02d:%02d", seconds < 0 ? "-" : "+", size / 3600, size / 60 % 60, size % 60);
+        return evaluate(new Expr.Template(
+                List.of("CAST(CAST(to_microseconds(", ") AS VARCHAR) || '" + offset + "' AS TIMETZ)"),
+                List.of(Expr.bigint(bits >>> 24)),
+                type));
     }
 
     private Expr moment(JsonNode value, long infinity, String ofTicks, Type type) {

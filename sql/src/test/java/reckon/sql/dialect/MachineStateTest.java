@@ -43,6 +43,8 @@ class MachineStateTest {
     @ValueSource(
             strings = {
                 "SELECT zoned::TIMETZ AT TIME ZONE 'America/New_York' AS t FROM times",
+                "SELECT [text]::TIMETZ[] AS t FROM times",
+                "SELECT t::TIMETZ AS t FROM times LIMIT 100 PERCENT",
                 "FROM read_csv('times.csv', columns = {t: 'TIMETZ'}, header = true)"
             })
     void whatCannotBePinnedIsRefusedWhereTheOffsetChanges(String query) throws SQLException, IOException {
@@ -53,6 +55,15 @@ class MachineStateTest {
                     .hasMessageContaining("whose offset");
             assertThat(tokyo.run(TIMES + "CREATE TABLE t AS " + query.replace("America/New_York", "UTC")))
                     .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aConstantKeepsItsOwnOffset() throws SQLException {
+        try (Workbench bench = new Workbench(folder, "Europe/Berlin")) {
+            assertThat(bench.run(TIMES + """
+                            CREATE TABLE t AS SELECT concat_ws(' ', if(t IS NULL, TIMETZ '24:00:00-03:30', TIMETZ '00:00:01.25+15:59:59'))
+                            FROM times""")).containsExactly("('00:00:01.25+15:59:59',)", "('24:00:00-03:30',)");
         }
     }
 
