@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 import reckon.api.IndexRequests;
 import reckon.client.Client;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -33,7 +34,7 @@ final class IndexCommand {
         List<JsonNode> indexes = cluster.with(ClusterOptions.PATIENCE, client -> client.get("/v1/indexes")).stream()
                 .flatMap(listing -> listing.path("indexes").valueStream())
                 .filter(index ->
-                        name == null || name.equalsIgnoreCase(index.path("name").asString()))
+                        name == null || Spelling.same(name, index.path("name").asString()))
                 .toList();
         if (name != null && indexes.isEmpty()) {
             throw new ReckonException(ReckonException.Kind.USAGE, "no run has a unique index " + name);

@@ -12,6 +12,7 @@ import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
+import reckon.plan.Spelling;
 import reckon.sql.Sql;
 import reckon.sql.write.SqlWriter;
 
@@ -34,7 +35,7 @@ record SampledRows(List<Column> fields, Batch batch, SampleTables database) {
 
     private Optional<Column> fieldOf(Column column) {
         return fields.stream()
-                .filter(field -> field.name().equalsIgnoreCase(column.name())
+                .filter(field -> Spelling.same(field.name(), column.name())
                         && field.type().equals(column.type()))
                 .findFirst();
     }

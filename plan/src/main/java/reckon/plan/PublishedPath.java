@@ -87,12 +87,12 @@ public final class PublishedPath {
 
     /** Whether it would match, had it the table's case of letters. */
     public boolean matchesButForCase(String key, String table) {
-        return any(reading -> reading.table.text.equalsIgnoreCase(table) && reading.key.matches(key));
+        return any(reading -> Spelling.same(reading.table.text, table) && reading.key.matches(key));
     }
 
     /** Under some key, and perhaps in another case of letters. */
     public boolean mayMatchTable(String table) {
-        return any(reading -> reading.table.matches(table) || reading.table.text.equalsIgnoreCase(table));
+        return any(reading -> reading.table.matches(table) || Spelling.same(reading.table.text, table));
     }
 
     private boolean any(Predicate<Reading> test) {

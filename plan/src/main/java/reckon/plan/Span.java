@@ -39,13 +39,18 @@ public record Span(String column, boolean text, String least, String greatest) {
                 .orElse(List.of());
     }
 
+    /** Two columns that Java takes for one have none, since stored tables may have each one's ends from the other's files. */
     public static Optional<Span> of(String column, List<Span> spans) {
+        Span found = null;
         for (Span span : spans) {
             if (span.column.equalsIgnoreCase(column)) {
-                return Optional.of(span);
+                if (found != null) {
+                    return Optional.empty();
+                }
+                found = span;
             }
         }
-        return Optional.empty();
+        return Optional.ofNullable(found).filter(span -> Spelling.same(span.column, column));
     }
 
     boolean encloses(Span other) {

@@ -121,6 +121,15 @@ class IndexTest {
     }
 
     @Test
+    void aColumnThatOnlyLooksLikeTheKeyIsNotTakenForIt() {
+        Pipeline pipeline =
+                bind("CREATE TABLE t AS SELECT 1 AS sıra, 'a' AS sira; CREATE UNIQUE INDEX i ON t (sira)", "UTC");
+        assertThat(pipeline.indexes().getFirst().columns())
+                .extracting(KeyColumn::name)
+                .containsExactly("sira");
+    }
+
+    @Test
     void namesIgnoreCase() {
         Pipeline pipeline = bind(
                 OUTPUT

@@ -41,6 +41,8 @@ class ChecksTest {
             FROM t WHERE i > 26 => The check at line 2 found 3 rows, such as {'i': 27, 'error': NULL}
             SELECT i, i FROM t WHERE i = 7 -- error() => found 1 row: {'i': 7,
             SELECT NULL => found 1 row
+            CREATE CHECK named AS SELECT CASE WHEN i = 3 THEN error('row three') END FROM t => row three
+            CREATE CHECK named WARN AS SELECT CASE WHEN i < 0 THEN error('no') END FROM t => or leave WARN out
             FROM t ORDER BY i DESC LIMIT 4 PERCENT => found 1 row: {'i': 29
             SELECT (SELECT i FROM t WHERE i = 3) AS three => {'three': 3}
             CREATE VIEW v AS SELECT if(i < 0, error('no'), i) AS i FROM t; FROM v WHERE i = 5 => {'i': 5}
@@ -148,6 +150,7 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "FROM t WHERE i < 0",
+                "CREATE CHECK named AS SELECT CASE WHEN i < 0 THEN error('negative') END FROM t",
                 "CREATE MACRO plus(a, b) AS a + coalesce(b, error('none')); CREATE TABLE u AS SELECT plus(NULL, i) AS n FROM t",
                 "SELECT CASE WHEN i < 0 THEN error('no') WHEN i < 9 THEN 1 ELSE 1.0 END FROM t WHERE i > 3",
                 "FROM t WHERE coalesce(i, error('none')) < 0",

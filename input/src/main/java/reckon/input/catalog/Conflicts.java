@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import reckon.input.format.AgreedFile;
 import reckon.input.format.Layout;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 import reckon.sql.database.Types;
@@ -120,8 +121,8 @@ final class Conflicts {
             Matcher renamed = RENAMED.matcher(name);
             return renamed.matches()
                     && names.stream()
-                            .anyMatch(other ->
-                                    other.equalsIgnoreCase(renamed.group(1)) && !other.equals(renamed.group(1)));
+                            .anyMatch(
+                                    other -> Spelling.same(other, renamed.group(1)) && !other.equals(renamed.group(1)));
         });
         return Stream.concat(own, type.children().stream().flatMap(child -> namesakesIn(child).stream()))
                 .toList();

@@ -13,6 +13,7 @@ import reckon.ledger.Run;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Source;
+import reckon.plan.Spelling;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.sql.database.Types;
@@ -58,10 +59,10 @@ record AwaitedColumns(Majority majority, PublishedView view, PipelineRequest req
     /** Its own, or those of the fields that it has gained. */
     private static Stream<String> newNamesIn(Column column, List<Source.Field> known) {
         return known.stream()
-                .filter(field -> field.name().equalsIgnoreCase(column.name()))
+                .filter(field -> Spelling.same(field.name(), column.name()))
                 .findFirst()
                 .map(field -> fieldsOf(column.type())
-                        .filter(name -> fieldsOf(field.type()).noneMatch(name::equalsIgnoreCase)))
+                        .filter(name -> fieldsOf(field.type()).noneMatch(Spelling.like(name))))
                 .orElseGet(() -> Stream.of(column.name()));
     }
 

@@ -25,6 +25,7 @@ import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.plan.UniqueIndex;
 import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
@@ -63,7 +64,7 @@ final class AdoptionRequest {
         declared = Declarations.of(request.file(), request.sql());
         names = Lists.filter(
                 List.copyOf(declared.indexes().keySet()),
-                name -> wish.index() == null || name.equalsIgnoreCase(wish.index()));
+                name -> wish.index() == null || Spelling.same(name, wish.index()));
         require(
                 !names.isEmpty(),
                 request.file() + " declares no " + (wish.index() == null ? "" : "such ") + "unique index.");
@@ -254,7 +255,7 @@ final class AdoptionRequest {
         }
         String table = target.table();
         require(
-                !run.hasTables() || builder.tablesOf(run).stream().anyMatch(table::equalsIgnoreCase),
+                !run.hasTables() || builder.tablesOf(run).stream().anyMatch(Spelling.like(table)),
                 "It has neither published the table %s nor recorded variables that give its keys.".formatted(table));
         return AdoptionSql.select(target.names(), table);
     }

@@ -22,6 +22,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
+import reckon.plan.Spelling;
 import reckon.plan.night.RunAccount;
 
 /**
@@ -160,7 +161,7 @@ record PastView(Run run, Optional<RunAccount> account, PublishedRuns then, List<
 
     /** The names of the steps that read such a path, themselves or through others. */
     private static Set<String> readersOf(Pipeline pipeline, Predicate<String> wanted) {
-        Set<String> readers = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> readers = new TreeSet<>(Spelling.ORDER);
         for (Pipeline.Step step : pipeline.steps()) {
             if (step.body()
                     .operators()

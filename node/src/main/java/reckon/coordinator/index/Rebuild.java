@@ -36,6 +36,7 @@ import reckon.plan.Project;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.Spelling;
 import reckon.plan.UniqueIndex;
 import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
@@ -181,7 +182,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
                 preamble.append(AdoptionSql.comparison(
                         run.shortKey(), table, columnsOf(table, pipeline), columns, compared.size()));
                 compared.add(table);
-                comparesKeys |= table.equalsIgnoreCase(indexed)
+                comparesKeys |= Spelling.same(table, indexed)
                         && Lists.map(columns, column -> column.name().toLowerCase(Locale.ROOT))
                                 .containsAll(target.names());
             }
@@ -232,7 +233,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
 
     /** The columns that the pipeline and the run both give the table, without numbers and random values. */
     private List<Column> comparable(Run run, String table, Pipeline pipeline) {
-        SortedMap<String, List<String>> drawn = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        SortedMap<String, List<String>> drawn = new TreeMap<>(Spelling.ORDER);
         drawn.putAll(new KeyOrigins(pipeline.steps()).drawnOutputs());
         List<Column> old;
         try {
@@ -244,7 +245,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
         List<String> unmatched = new ArrayList<>(Lists.map(old, Column::name));
         List<Column> common = new ArrayList<>();
         for (Column column : columnsOf(table, pipeline)) {
-            if (unmatched.removeIf(column.name()::equalsIgnoreCase)
+            if (unmatched.removeIf(Spelling.like(column.name()))
                     && !drawn.getOrDefault(table, List.of()).contains(column.name())) {
                 common.add(column);
             }
@@ -259,8 +260,7 @@ record Rebuild(ClaimBuilder builder, PipelineRequest request, boolean unverified
 
     private static List<Column> columnsOf(String table, Pipeline pipeline) {
         return pipeline.steps().stream()
-                .filter(step ->
-                        step.role() == Pipeline.Role.OUTPUT && step.name().equalsIgnoreCase(table))
+                .filter(step -> step.role() == Pipeline.Role.OUTPUT && Spelling.same(step.name(), table))
                 .flatMap(step -> step.body().columns().stream())
                 .toList();
     }

@@ -1,12 +1,15 @@
 package reckon.sql.bind;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
+import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.script.Definition;
 import reckon.sql.text.Fragment;
@@ -27,9 +30,30 @@ public final class Checks {
 
     private final List<Definition> reports = new ArrayList<>();
 
-    /** Whether the rows of a check are findings, which fail the run. They are, unless they hold only {@link Verdicts}. */
-    public static boolean failsOnRows(JsonNode plan) {
-        return !ErrorCalls.anyIn(plan) || !Verdicts.areAllOf(plan);
+    /** The temporary tables that hold only {@link Verdicts}. A named check reads such a table of its own name. */
+    private final Set<String> ofVerdicts = new HashSet<>();
+
+    /**
+     * Whether the statement is a check whose rows are findings, which fail the run. They are, unless they hold only
+     * {@link Verdicts}. It must be asked of every statement, in order.
+     */
+    public boolean failsOnRows(Definition statement, JsonNode plan) {
+        if (statement.isNamedCheck()) {
+            return !ofVerdicts.contains(statement.key());
+        }
+        boolean isCheck = statement.kind() == Definition.Kind.CHECK;
+        boolean hasVerdicts = (isCheck || statement.warns() || statement.kind() == Definition.Kind.TEMP_TABLE)
+                && ErrorCalls.anyIn(plan)
+                && Verdicts.areAllOf(plan);
+        if (hasVerdicts && statement.warns()) {
+            throw new Refusal("the check " + statement.name() + " would warn of every row, and fail where error() is"
+                    + " reached. Select the rows to warn of with WHERE, or leave WARN out");
+        } else if (hasVerdicts) {
+            ofVerdicts.add(statement.key());
+        } else {
+            ofVerdicts.remove(statement.key());
+        }
+        return isCheck && !hasVerdicts;
     }
 
     /**

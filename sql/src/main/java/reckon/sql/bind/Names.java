@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Pipeline.Role;
+import reckon.plan.Spelling;
 import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.lower.PlanReader;
@@ -118,7 +119,7 @@ public final class Names {
                 .flatMap(path -> Arrays.stream(path.split("/")).skip(1))
                 .toList();
         outputs()
-                .filter(name -> !tables.contains(name) && tables.stream().anyMatch(name::equalsIgnoreCase))
+                .filter(name -> !tables.contains(name) && tables.stream().anyMatch(Spelling.like(name)))
                 .min(Comparator.naturalOrder())
                 .ifPresent(name -> {
                     throw new Refusal("the table is published as " + name + ", so a path must spell it in that case");

@@ -13,6 +13,7 @@ import reckon.plan.Pipeline.Role;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Spelling;
 import reckon.plan.UniqueIndex;
 import reckon.plan.index.Claims;
 import reckon.sql.Nodes;
@@ -125,7 +126,7 @@ final class StatementBinder {
         List<Fragment.Edit> sources = sources(definition);
         String query = body.text(sources);
         JsonNode plan = plan(definition, query);
-        boolean countsRows = definition.kind() == Definition.Kind.CHECK && Checks.failsOnRows(plan);
+        boolean countsRows = checks.failsOnRows(definition, plan);
         if (mentionsError) {
             JsonNode tree = plain.syntaxTree(TimeGuards.withWholeUnits(definition.select(query)), 0);
             ErrorCalls.refuseDropped(plan, tree, compared.macros(), countsRows);
@@ -154,7 +155,7 @@ final class StatementBinder {
                 definition.key(),
                 statement.columns(),
                 name,
-                names.outputs().filter(name::equalsIgnoreCase).findFirst().orElse(null),
+                names.outputs().filter(Spelling.like(name)).findFirst().orElse(null),
                 origins.constantKeys(read.step(), keys, plain));
         indexes.add(index);
         List<Definition> restated = Lists.join(

@@ -10,6 +10,7 @@ import java.util.Objects;
 import reckon.plan.Column;
 import reckon.plan.KeyColumn;
 import reckon.plan.Lists;
+import reckon.plan.Spelling;
 import reckon.plan.Type;
 import reckon.plan.index.Claims;
 import reckon.plan.index.Histories;
@@ -45,7 +46,7 @@ public record IndexStatement(
         return Lists.map(
                 index.columns(),
                 name -> ofTable.stream()
-                        .filter(column -> column.name().equalsIgnoreCase(name))
+                        .filter(column -> Spelling.same(column.name(), name))
                         .findFirst()
                         .orElseThrow(() -> new Refusal("the table %s has no column %s; it has %s"
                                 .formatted(index.indexedTable(), name, Sql.commas(ofTable, Column::name)))));

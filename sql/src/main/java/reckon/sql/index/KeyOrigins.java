@@ -17,6 +17,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.plan.Spelling;
 import reckon.sql.Limits;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
@@ -92,7 +93,7 @@ public final class KeyOrigins {
 
     /** Whether the step has such an operator, or reads one that rests on it. */
     private boolean restsOn(String name, BiPredicate<Step, Rel> wanted) {
-        Set<String> found = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> found = new TreeSet<>(Spelling.ORDER);
         for (Step step : steps) {
             if (step.body()
                     .operators()

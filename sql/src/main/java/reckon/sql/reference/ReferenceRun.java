@@ -16,6 +16,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
+import reckon.plan.Spelling;
 import reckon.plan.index.Histories;
 import reckon.plan.index.Violation;
 import reckon.sql.DeclaredOrder;
@@ -195,7 +196,7 @@ public record ReferenceRun(
             String files = call;
             Function<String, String> item = name -> !stored.contains(name)
                     ? missing(name, shape, union)
-                    : wanted.stream().anyMatch(name::equalsIgnoreCase) && isBareNull(session, name, files)
+                    : wanted.stream().anyMatch(Spelling.like(name)) && isBareNull(session, name, files)
                             ? missing(name, shape, "true")
                             : Sql.identifier(name);
             call = "(SELECT " + Sql.commas(DeclaredOrder.of(stored, name -> name, wanted), item) + " FROM " + call

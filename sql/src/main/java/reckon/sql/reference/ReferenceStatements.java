@@ -78,8 +78,8 @@ final class ReferenceStatements {
         if (definition.kind() != Definition.Kind.MACRO) {
             String query = definition.select(overEmpty(definition));
             Optional<JsonNode> plan = plan(query);
-            boolean countsRows = definition.kind() == Definition.Kind.CHECK
-                    && plan.map(Checks::failsOnRows).orElse(true);
+            boolean countsRows = plan.map(bound -> checks.failsOnRows(definition, bound))
+                    .orElse(definition.kind() == Definition.Kind.CHECK);
             plan.ifPresent(bound ->
                     ErrorCalls.refuseDropped(bound, empty.syntaxTree(query, 0), compared.macros(), countsRows));
             if (countsRows) {

@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param columns the names in its column list, if it has one
  * @param body its query, or all that follows a macro's name
+ * @param warns whether it is the table of a check that only warns
  * @param partitionedBy the names in its PARTITIONED BY, as they are written
  */
 public record Definition(
@@ -25,9 +26,10 @@ public record Definition(
         boolean replaces,
         Fragment body,
         int line,
+        boolean warns,
         List<String> partitionedBy) {
     public Definition(Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line) {
-        this(kind, name, columns, replaces, body, line, List.of());
+        this(kind, name, columns, replaces, body, line, false, List.of());
     }
 
     public enum Kind {
@@ -65,7 +67,7 @@ public record Definition(
     public Definition with(JsonNode plan, String query) {
         List<String> columnNames = Lists.map(
                 Nodes.list(plan, "expressions"), column -> HidingMacros.asWritten(Nodes.text(column, "alias")));
-        return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line, partitionedBy);
+        return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line, warns, partitionedBy);
     }
 
     public Definition withBody(String text) {
@@ -78,7 +80,7 @@ public record Definition(
 
     /** Another statement at the same place in the file. */
     public Definition renamed(String otherName, String text) {
-        return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line, partitionedBy);
+        return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line, warns, partitionedBy);
     }
 
     private Fragment inPlaceOfBody(String text) {

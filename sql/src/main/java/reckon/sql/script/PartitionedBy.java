@@ -5,6 +5,7 @@ import java.util.Locale;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Partitioning;
+import reckon.plan.Spelling;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.text.Fragment;
@@ -58,7 +59,7 @@ public final class PartitionedBy {
     public static List<String> among(List<Column> columns, Definition table) {
         return Lists.map(table.partitionedBy(), name -> {
             Column column = columns.stream()
-                    .filter(each -> each.name().equalsIgnoreCase(name))
+                    .filter(each -> Spelling.same(each.name(), name))
                     .findFirst()
                     .orElseThrow(() -> new Refusal("the table %s has no column %s to be partitioned by; it has %s"
                             .formatted(table.name(), name, Sql.commas(columns, Column::name))));

@@ -149,7 +149,7 @@ public final class Script {
             throw new Refusal(line, "expected a query after AS");
         }
         return new Definition(
-                kind, name, columns, replaces, statement.slice(next, statement.size()), line, partitionedBy);
+                kind, name, columns, replaces, statement.slice(next, statement.size()), line, false, partitionedBy);
     }
 
     private boolean isNamedCheck() {
@@ -176,7 +176,9 @@ public final class Script {
                 List.of(),
                 false,
                 statement.slice(next, statement.size()),
-                line);
+                line,
+                warns,
+                List.of());
         return warns
                 ? List.of(rows)
                 : List.of(

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Spelling;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
@@ -79,7 +80,7 @@ public final class CastWriter {
             List<String> names = Types.fieldNames(to);
             position = IntStream.range(0, names.size())
                     .filter(i ->
-                            names.get(i).equalsIgnoreCase(Types.fieldNames(from).get(part)))
+                            Spelling.same(names.get(i), Types.fieldNames(from).get(part)))
                     .findFirst()
                     .orElse(names.size());
         }
