@@ -84,6 +84,7 @@ class HostileTextsTest {
                 .given("children", List.of())
                 .given("replaces", null)
                 .given("repeats", null)
+                .given("comparedWith", null)
                 .given("key", "key " + random.nextInt(40));
         List<Run> open = view.runs().stream()
                 .filter(run -> view.execution(run.id()).isPresent())
