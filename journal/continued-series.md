@@ -1,0 +1,32 @@
+# A series that has gone on across a project's border
+
+## The problem
+
+The manual moves a pipeline into a project with `series start acme/INV LAST`. The older nights stay outside, and so must their corrections, which draw from `INV`.
+[They repeated the project's numbers](bugs/correction-after-a-move-repeated-numbers.md). A restore can bring the same about without any move being recorded: the backup lacks
+`acme/INV`, and the operator creates it with `series advance`.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Close the old series for good at `series start` | Corrections of older nights would need other SQL. Ledgers that have already moved would stay open, and so would a restored one. |
+| One series under two names | Corrections would just work. But runs of two projects would have to take turns and wait for each other's void runs, and a wrong guess would leave silent gaps in both. |
+| Record the link at `series start` | It is one more thing that a backup can lack, and it does nothing for earlier releases' ledgers. |
+| **Derive the link from the runs, and let only the further series draw** | Chosen. A wrong guess is a refusal, and only the exception is stored, so its loss fails closed. |
+
+## The rule
+
+Two series of one name, one in a project and one outside, continue each other if the later one began above 0, and at or beyond the beginning of the earlier one.
+A series begins before the lowest number that a run drew from it. Without a run it begins where it stands, and counts as the later.
+A run may draw from one of them only if the other is not further. It is judged at admission, at its turn and at its commit, so of two runs at equal ends the first to commit wins.
+
+A first draft asked that the later one begin exactly where the earlier one stood. That misses a `LAST` which is a night too old, and a night that still runs outside between
+`series start` and the project's first night. Both repeat numbers. The price of the wider rule is that a tenant who comes from an older system at 500, beside an `INV` that has passed 1 to 1,200,
+looks the same. `series separate` is for that, and is an amendment, so the logbook carries it.
+
+## What it does not cover
+
+- Two projects are never compared. Hundreds of tenants begin at similar numbers under one name, and each would need the exception.
+- A series that goes on under another name.
+- A project's operator can start a series of the name of one outside, and so hold up the nights outside until an operator calls it separate. The refusal also tells a project where the series outside stands.
