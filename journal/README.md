@@ -153,6 +153,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Answers that outlast a leader, and outcomes that outlast the ledger](recorded-outcomes.md)
 - [The warehouse's identity, and the fence](warehouse-identity.md)
 - [The client remembers its last numbers](client-remembers-numbers.md)
+- [The notes count only in the lineage that they were compared with](notes-at-admission.md)
 - [Refusing what the ledger cannot know](refusing-what-is-in-doubt.md)
 - [A void run leaves no gap](void-without-a-gap.md)
 - [Which runs may pass a commit that cannot appear](passing-a-stuck-run.md)
@@ -162,6 +163,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [The warehouse as a witness](warehouse-as-witness.md)
 - [Shared rounds](shared-rounds.md)
 - [Projects](projects.md)
+- [A series that has gone on across a project's border](continued-series.md)
 - [No project uses up another's limits](limits-of-projects.md)
 
 ## Billing once
