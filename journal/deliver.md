@@ -53,15 +53,32 @@ deals the stream out in one pass. The same ten million rows went into 41 files i
 - **Nothing is deleted after a failure.** The HTTP client may repeat a request, so even a conflict can be the answer to one's own success.
 - **Partitions come from Iceberg's transforms,** which DuckDB calls for each row. In SQL they would be written twice, and buckets need Murmur3. With that Java call for each row, three million rows of three columns took 5.6 s into 40 partitions and 15.5 s into 900, with one file each, in single runs under load.
 - **Types go by `Fit`,** through the type of PostgreSQL that has the same values.
-- **Old rows go as whole files,** which the bounds of `run_key` identify. After a compaction that is refused, since rewriting a lake's files means applying its delete files too.
+- **Old rows go as whole files,** which the bounds or partitions of `run_key` identify. After a compaction that is refused, since rewriting a lake's files means applying its delete files too.
 
 The tests use Iceberg's own REST servlet over its catalog in memory, and pyiceberg makes and reads the tables. That servlet checks all conditions of a transaction and then commits table by table, so the tests show that Reckon
 sends one request, and not that a given catalog is atomic. Once, outside the tests, Spark 4.1 also read a table in buckets and days with decimals of 4, 12 and 20 digits, and gave Python's sums.
 
+## One plan for both targets
+
+0.18.0 lost, left and doubled rows in six ways with one cause: each target decided by itself, from keys and names, what a correction meant. Now the cluster's answer to `output` has a `handover`, with the
+id and the tables of every version. A target only resolves names to tables and says what each has (`Holder`). `Changes` decides, and refuses unless records, ids and rows agree.
+
+| Question | Chosen | What lost |
+|---|---|---|
+| Where are PostgreSQL's records sought? | In the `--schema`, or on the search path | All schemas of the database. One run may be delivered to two schemas on purpose, and two clusters may have a schema each with the same keys. |
+| Old rows lie in a table that another hides on the path | Refused, unless the one in front has got that run too | Deleting them, since they may be another role's delivery |
+| A repeat finds fewer rows than were delivered | None is a refusal, and some is a note | Refusing any difference, which would fail a scheduler after one row was erased on request |
+| A role may not select `run_key` | Refused, with the `GRANT` | Passing, which would be a guard that stops looking |
+| A lake's table was renamed | A deletion lists the namespace, since the records go with the table | Only the versions' names, which leaves the rows silently |
+| Was a lake rolled back? | Its line of snapshots has an older one, and not the delivery's | A line that ends without a parent. pyiceberg clears the parent when it expires a snapshot. |
+
+Records are as they were, but for a sequence number in a lake's, so those of 0.18.0 are read unchanged (`ReleasedRecordsTest`). Their `replaces` has only keys. That is enough, since a record that corrects one of
+these keys without being one of these versions is refused whoever wrote it. The count by `run_key` was not timed on a large table.
+
 ## Killing the command
 
 Connections had been cut at each step, but within one process, and only one delivery to PostgreSQL had been killed. `KilledDeliveriesTest` puts a proxy before each of a target's servers, and kills the command instead of passing the nth answer.
-The next attempt gets one answer more. The run is a correction with `--old-rows delete`, which has the most steps: 34 for PostgreSQL, and 24 for a lake on S3. After each kill both tables must have the old run, or both the new one.
+The next attempt gets one answer more. The run is a correction with `--old-rows delete`, which has the most steps: in 0.18.0, 34 for PostgreSQL and 24 for a lake on S3. After each kill both tables must have the old run, or both the new one.
 The test also runs two commands at once, and loses a commit's answer to one that lives on. It found no fault. It holds a lock around the catalog's servlet, which would otherwise show half of a transaction.
 Deliveries of CSV are not killed as processes; `PlaceTest` stops them within one.
 

@@ -36,6 +36,28 @@ Traps that shaped the code:
   silently, and needs the right to create one. So `--type` declares it, and each value is checked.
 - An error of PostgreSQL in the middle of a COPY must not look like the end of the rows. It fails the writer, so the file never counts.
 
+## One true state
+
+A snapshot covers rows, and not the catalog by which a statement finds them. Locking more does not close that: a materialized view cannot be locked before the snapshot, a function's tables are not known until it runs,
+and the lock that stops `ATTACH PARTITION` needs the right to write and stops vacuums. So `Snapshot` checks afterwards. Whatever was read is in the session's `pg_locks`, as long as no parallel worker read it.
+For each, it compares the name and the file in the snapshot's `pg_class` with the newest ones, while the locks are still held. After the commit, a `TRUNCATE` that had been waiting would look like a change.
+No function shows the newest inheritance, so that alone is compared in a second transaction. A partition that is attached after its table was copied is not read, and causes no restart.
+The definitions of functions are not compared, and a foreign table has its own server's snapshot.
+
+## The settings that psql would have
+
+The first guess was that deleting Reckon's `SET TimeZone` would do. But the JDBC driver sends the JVM's zone and `DateStyle=ISO` in its first message, and has no switch against that. They overrule all other sources.
+
+| Option | Verdict |
+|---|---|
+| `RESET` | It returns to the driver's values. |
+| Read `pg_db_role_setting`, and set them again | Right for a role's or a database's settings. The server's own, which is the usual place, is hidden from all but a superuser. |
+| Take `log_timezone` for the server's | A guess. The two are set apart. |
+| Take both out of that message | Chosen. `Greeting` does it, and hides the server's date style from the driver, which would hang up on `German`. |
+
+That takes a wrapper around the driver's sockets, and a second one around its TLS, whose checks stay the driver's. `OrdinaryClientTest` fails if a new driver writes its greeting in another way.
+`extra_float_digits` is still raised where a column is declared as text, or an array of floats could lose digits.
+
 ## Whole or absent
 
 A marker alone does not stop a plain glob. So:

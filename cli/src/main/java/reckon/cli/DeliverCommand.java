@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import reckon.client.Client;
+import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.index.Claims;
 import reckon.s3.S3Store;
+import reckon.transfer.Progress;
 import reckon.transfer.deliver.CsvTarget;
 import reckon.transfer.deliver.OldRows;
 import reckon.transfer.deliver.Parcel;
@@ -68,6 +70,11 @@ final class DeliverCommand extends KeyCommand {
             description = "CSV: what becomes of a text that a spreadsheet would compute.")
     CsvTarget.@Nullable Formulas formulas;
 
+    @Option(
+            names = "--allow-stale",
+            description = "Also deliver tables that were computed from a run which has since been replaced.")
+    boolean allowStale;
+
     @Override
     public Integer call() throws IOException {
         Target target = target();
@@ -75,12 +82,27 @@ final class DeliverCommand extends KeyCommand {
         try (ProgressDisplay progress = new ProgressDisplay()) {
             progress.show(0, "checking the run");
             PublishedRun run = cluster.with(ClusterOptions.PATIENCE, this::standingRun);
-            try (Parcel parcel = new Parcel(run, tables, S3Store::shared, progress::show)) {
+            try (Parcel parcel = new Parcel(run, tables, S3Store::shared, shownOn(progress))) {
                 receipt = target.take(parcel);
             }
         }
         print(target, receipt);
         return Main.DONE;
+    }
+
+    private static Progress shownOn(ProgressDisplay display) {
+        return new Progress() {
+            @Override
+            public void at(double done, String step) {
+                display.show(done, step);
+            }
+
+            @Override
+            public void tell(String news) {
+                display.close();
+                Printer.printError(news);
+            }
+        };
     }
 
     private Target target() throws IOException {
@@ -106,19 +128,16 @@ final class DeliverCommand extends KeyCommand {
     private PublishedRun standingRun(Client client) {
         JsonNode output = client.poll(Client.runPath(key) + "/output")
                 .orElseThrow(() -> new ReckonException(DATA, "no run is published under the key " + key));
-        JsonNode run = status(client, key);
-        refuseIf(
-                run.path("trial").asBoolean(false),
-                "Run '%s' is a trial, whose numbers are not real. Run it without --dry-run.".formatted(key));
-        refuseIf(
-                run.hasNonNull("replaced_by"),
-                "Run '%s' has been replaced. Deliver '%s'."
-                        .formatted(key, run.path("replaced_by").asString("")));
-        refuseIf(!output.has("files"), "the cluster's release is older than this command's");
-        List<String> replaces = new ArrayList<>();
-        for (JsonNode later = run; later.hasNonNull("replaces"); later = status(client, replaces.getLast())) {
-            replaces.add(later.path("replaces").asString());
-        }
+        JsonNode handover = output.path("handover");
+        refuseIf(handover.isMissingNode(), "the cluster's release is older than this command's");
+        refuseIf(handover.hasNonNull("refusal"), handover.path("refusal").asString(""));
+        List<PublishedRun.Version> earlier = handover.path("earlier")
+                .valueStream()
+                .map(version -> new PublishedRun.Version(
+                        version.path("key").asString(),
+                        version.path("run_id").asString(),
+                        Lists.filter(textsOf(version.path("tables")), table -> !Claims.isTable(table))))
+                .toList();
         List<PublishedRun.File> files = output.path("files")
                 .valueStream()
                 .map(file -> new PublishedRun.File(
@@ -128,12 +147,18 @@ final class DeliverCommand extends KeyCommand {
                         file.hasNonNull("crc32c") ? file.path("crc32c").asInt() : null))
                 .filter(file -> !Claims.isTable(file.table()))
                 .toList();
-        return new PublishedRun(key, run.path("run_id").asString(), replaces, files);
+        PublishedRun run = new PublishedRun(key, handover.path("run_id").asString(), earlier, files);
+        List<String> stale = Lists.filter(run.choose(tables), textsOf(handover.path("stale"))::contains);
+        refuseIf(
+                !allowStale && !stale.isEmpty(),
+                ("Run '%s' has stale tables, which were computed from a run that has since been replaced: %s. If they are right as"
+                                + " they are, give --allow-stale. Otherwise run it again with a new key and --replaces, and deliver that.")
+                        .formatted(key, String.join(", ", stale)));
+        return run;
     }
 
-    private static JsonNode status(Client client, String key) {
-        return client.get(Client.runPath(key))
-                .orElseThrow(() -> new ReckonException(DATA, "no run has the key " + key));
+    private static List<String> textsOf(JsonNode list) {
+        return list.valueStream().map(JsonNode::asString).toList();
     }
 
     private static void refuseIf(boolean wrong, String message) {

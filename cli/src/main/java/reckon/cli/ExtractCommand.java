@@ -48,12 +48,17 @@ final class ExtractCommand implements Callable<Integer> {
             description = "DECIMAL(p,s) or text, for a column that has no exact type. Repeatable.")
     Map<String, String> types = new LinkedHashMap<>();
 
+    @Option(
+            names = "--enable-row-security",
+            description = "Copy the rows that row-level security shows this role. Otherwise such a table is refused.")
+    boolean obeysPolicies;
+
     @Mixin
     Printer printer;
 
     @Override
     public Integer call() throws IOException {
-        Extract extract = new Extract(new PostgresUrl(url, System.getenv()), tables, types);
+        Extract extract = new Extract(new PostgresUrl(url, System.getenv()), tables, types, obeysPolicies);
         Place place = Place.at(out, S3Store::shared);
         Place.Filled filled;
         try (ProgressDisplay progress = new ProgressDisplay()) {
@@ -74,6 +79,7 @@ final class ExtractCommand implements Callable<Integer> {
         result.put("tables", contents.tables());
         result.put("repeated", filled.repeated());
         printer.print(result, () -> contents.list().stripTrailing());
+        Printer.requirePrinted();
         return Main.DONE;
     }
 }

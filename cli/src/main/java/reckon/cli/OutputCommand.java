@@ -30,6 +30,7 @@ final class OutputCommand extends KeyCommand {
                                 .map(JsonNode::asString)
                                 .collect(Collectors.joining("\n"))
                         : place);
+        Printer.requirePrinted();
         return Main.DONE;
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import reckon.input.Lasting;
 import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 import tools.jackson.core.JacksonException;
@@ -76,9 +77,7 @@ public record Notes(Path folder) {
                 Path draft = Files.writeString(folder.resolve("draft"), text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
                 Files.move(draft, fileOf(name), StandardCopyOption.ATOMIC_MOVE);
             }
-            try (FileChannel entries = FileChannel.open(folder)) {
-                entries.force(true);
-            }
+            Lasting.syncUpwards(folder);
         }
     }
 

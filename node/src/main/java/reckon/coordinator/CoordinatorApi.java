@@ -66,8 +66,14 @@ record CoordinatorApi(
             String output,
             SortedMap<String, List<String>> tables,
             List<OutputPart> files,
-            @Nullable String notice) {
-        static Output of(String key, String output, List<TaskReport.OutputFile> files, @Nullable String notice) {
+            @Nullable String notice,
+            Handover handover) {
+        static Output of(
+                String key,
+                String output,
+                List<TaskReport.OutputFile> files,
+                @Nullable String notice,
+                Handover handover) {
             return new Output(
                     key,
                     output,
@@ -80,7 +86,8 @@ record CoordinatorApi(
                             .map(file -> new OutputPart(
                                     file.table(), file.location(), file.rows(), file.checksum(), file.partition()))
                             .toList(),
-                    notice);
+                    notice,
+                    handover);
         }
     }
 
@@ -301,13 +308,19 @@ record CoordinatorApi(
         if (latest.isPresent() && latest.get().state() == Run.State.TRIED) {
             return TrialOutput.of(warehouseAddress, latest.get().id()).find().map(found -> {
                 checks.requireUnchanged(latest.get(), found);
-                return Output.of(key, found.location(), found.files(), Trials.NOTICE);
+                return Output.of(key, found.location(), found.files(), Trials.NOTICE, handoverOf(latest.get()));
             });
         }
         latest.ifPresent(checks::requireUnchanged);
         return latest.filter(Run::hasTables)
                 .flatMap(run -> warehouse.find(run.key()))
-                .map(published -> Output.of(key, published.location(), published.files(), null));
+                .map(published -> Output.of(
+                        key, published.location(), published.files(), null, handoverOf(latest.orElseThrow())));
+    }
+
+    /** Read after the bytes are checked, which may take long. */
+    private Handover handoverOf(Run run) {
+        return majority.read(view -> Handover.of(run, view.publishedBeside(run)));
     }
 
     private Optional<RunStatus> cancel(Leadership leader, Request request) {

@@ -11,13 +11,15 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A temporary folder of plain files that others delete once its process is gone. A lock shows that the process lives, since
+ * A temporary folder that others delete once its process is gone. A lock shows that the process lives, since
  * its id would mean nothing in another container.
  */
 public final class OwnedFolder {
@@ -27,6 +29,17 @@ public final class OwnedFolder {
     private static final String PROCESS = UUID.randomUUID().toString();
 
     private static final AtomicLong MADE = new AtomicLong();
+
+    /** Other threads may still be using their files when a signal ends the process, so those are left for a sweep. */
+    private static final Set<Path> AT_EXIT = ConcurrentHashMap.newKeySet();
+
+    static {
+        try {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> AT_EXIT.forEach(OwnedFolder::deleteIfEmpty)));
+        } catch (IllegalStateException _) {
+            // The process is ending already.
+        }
+    }
 
     public final Path path;
     private final Path parent;
@@ -46,7 +59,7 @@ public final class OwnedFolder {
         }
         sweep();
         Files.createDirectory(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        path.toFile().deleteOnExit();
+        AT_EXIT.add(path);
         if (held != null) {
             held.close();
         }
@@ -55,7 +68,7 @@ public final class OwnedFolder {
             Path unlocked = path.resolve(LOCK + ".new");
             held = FileChannel.open(unlocked, CREATE_NEW, WRITE);
             var _ = held.tryLock();
-            Files.move(unlocked, path.resolve(LOCK)).toFile().deleteOnExit();
+            Files.move(unlocked, path.resolve(LOCK));
         } catch (IOException e) {
             remove();
             throw e;
@@ -73,6 +86,7 @@ public final class OwnedFolder {
 
     public void remove() {
         delete(path);
+        AT_EXIT.remove(path);
     }
 
     private static boolean isAbandoned(Path folder) {
@@ -89,9 +103,24 @@ public final class OwnedFolder {
         }
     }
 
+    /** The lock goes last, and only if all else has. Without it no sweep would take what is left. */
     private static void delete(Path folder) {
-        entriesOf(folder).forEach(File::delete);
-        var _ = folder.toFile().delete();
+        entriesOf(folder).filter(entry -> !entry.getName().equals(LOCK)).forEach(OwnedFolder::deleteTree);
+        deleteIfEmpty(folder);
+    }
+
+    private static void deleteTree(File entry) {
+        if (Files.isDirectory(entry.toPath(), NOFOLLOW_LINKS)) {
+            entriesOf(entry.toPath()).forEach(OwnedFolder::deleteTree);
+        }
+        var _ = entry.delete();
+    }
+
+    private static void deleteIfEmpty(Path folder) {
+        if (entriesOf(folder).allMatch(entry -> entry.getName().equals(LOCK))) {
+            var _ = folder.resolve(LOCK).toFile().delete();
+            var _ = folder.toFile().delete();
+        }
     }
 
     private static Stream<File> entriesOf(Path folder) {

@@ -22,6 +22,8 @@ class OwnedFolderTest {
         Path killed = Files.createDirectory(temporary.resolve("own-killed"));
         Files.createFile(killed.resolve("owner.lock"));
         Files.createSymbolicLink(killed.resolve("1.link"), input);
+        Files.createFile(
+                Files.createDirectories(killed.resolve("whole/invoices")).resolve("1.csv"));
         Path justMade = Files.createDirectory(temporary.resolve("own-new"));
 
         new OwnedFolder(temporary, "own-").make();

@@ -7,7 +7,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -28,11 +33,53 @@ public record LocalPostgres(Path programs, int port, String name) {
     public static synchronized LocalPostgres newDatabase() throws IOException {
         Path programs = Tool.POSTGRES.require().toRealPath().getParent();
         if (shared == null) {
-            shared = start(programs);
+            shared = start(programs, false);
         }
         String name = "books" + DATABASES.incrementAndGet();
         shared.psql("CREATE DATABASE " + name);
         return new LocalPostgres(programs, shared.port, name);
+    }
+
+    /** A server of its own, which takes TLS too, and keeps Berlin's time and German dates. It is ended with the process. */
+    public static LocalPostgres inBerlin() throws IOException {
+        return start(Tool.POSTGRES.require().toRealPath().getParent(), true);
+    }
+
+    /** @param database as it is reached through the pooler */
+    public record Pooled(LocalPostgres database, Process pooler) implements AutoCloseable {
+        @Override
+        public void close() {
+            pooler.destroyForcibly().onExit().join();
+        }
+    }
+
+    /** Behind a PgBouncer that hands one session to transaction after transaction. */
+    public Pooled pooled(Path folder) throws IOException {
+        Path program = Tool.PGBOUNCER.require();
+        Path log = folder.resolve("pooler.log");
+        for (int attempt = 0; attempt < 10; attempt++) {
+            int own = freePort();
+            Files.writeString(folder.resolve("pooler.ini"), """
+                    [databases]
+                    * = host=127.0.0.1 port=%d user=%s password=%s
+                    [pgbouncer]
+                    listen_addr = 127.0.0.1
+                    listen_port = %d
+                    unix_socket_dir =
+                    auth_type = any
+                    pool_mode = transaction
+                    default_pool_size = 1
+                    """.formatted(port, USER, PASSWORD, own));
+            giveAway(folder);
+            Process pooler = unprivileged(folder, program, "pooler.ini")
+                    .redirectErrorStream(true)
+                    .redirectOutput(log.toFile())
+                    .start();
+            if (comesUp(pooler, log, "process up")) {
+                return new Pooled(new LocalPostgres(programs, own, name), pooler);
+            }
+        }
+        throw new IOException("PgBouncer did not start: " + Files.readString(log));
     }
 
     /** Without the password. */
@@ -60,12 +107,10 @@ public record LocalPostgres(Path programs, int port, String name) {
         }
     }
 
-    private static LocalPostgres start(Path programs) throws IOException {
+    private static LocalPostgres start(Path programs, boolean inBerlin) throws IOException {
         Path folder = Files.createTempDirectory("reckon-postgres");
         Path password = Files.writeString(folder.resolve("password"), PASSWORD);
-        if (IS_ROOT) {
-            run(new ProcessBuilder("chown", "-R", "nobody", folder.toString()), "");
-        }
+        giveAway(folder);
         String data = "--pgdata=" + folder.resolve("data");
         run(
                 unprivileged(
@@ -79,6 +124,14 @@ public record LocalPostgres(Path programs, int port, String name) {
                         "--username=" + USER,
                         "--pwfile=" + password),
                 "");
+        if (inBerlin) {
+            certify(folder.resolve("data"));
+            Files.writeString(
+                    folder.resolve("data/postgresql.conf"),
+                    "ssl = on\ntimezone = 'Europe/Berlin'\ndatestyle = 'German, DMY'\n",
+                    StandardOpenOption.APPEND);
+            giveAway(folder);
+        }
         Path log = folder.resolve("log");
         // It cannot choose a port itself, and another process may take a free one first.
         for (int attempt = 0; attempt < 10; attempt++) {
@@ -98,10 +151,7 @@ public record LocalPostgres(Path programs, int port, String name) {
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile())
                     .start();
-            while (server.isAlive() && !Files.readString(log).contains("ready to accept")) {
-                LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
-            }
-            if (server.isAlive()) {
+            if (comesUp(server, log, "ready to accept")) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                     Uncheck.run(() ->
                             run(unprivileged(folder, programs.resolve("pg_ctl"), data, "stop", "-m", "immediate"), ""));
@@ -111,6 +161,53 @@ public record LocalPostgres(Path programs, int port, String name) {
             }
         }
         throw new IOException("PostgreSQL did not start: " + Files.readString(log));
+    }
+
+    private static boolean comesUp(Process server, Path log, String sign) throws IOException {
+        while (server.isAlive() && !Files.readString(log).contains(sign)) {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+        return server.isAlive();
+    }
+
+    private static void giveAway(Path folder) throws IOException {
+        if (IS_ROOT) {
+            run(new ProcessBuilder("chown", "-R", "nobody", folder.toString()), "");
+        }
+    }
+
+    /** Writes a key and a certificate that it has signed itself. */
+    private static void certify(Path data) throws IOException {
+        Path file = data.resolve("server.p12");
+        String options = "-genkeypair -keyalg RSA -alias server -dname CN=localhost -storepass unused -keystore";
+        run(
+                new ProcessBuilder(Stream.of(
+                                Stream.of(System.getProperty("java.home") + "/bin/keytool"),
+                                Stream.of(options.split(" ")),
+                                Stream.of(file.toString()))
+                        .flatMap(words -> words)
+                        .toList()),
+                "");
+        try {
+            char[] password = "unused".toCharArray();
+            KeyStore store = KeyStore.getInstance(file.toFile(), password);
+            writePem(
+                    data.resolve("server.crt"),
+                    "CERTIFICATE",
+                    store.getCertificate("server").getEncoded());
+            writePem(
+                    data.resolve("server.key"),
+                    "PRIVATE KEY",
+                    store.getKey("server", password).getEncoded());
+        } catch (GeneralSecurityException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private static void writePem(Path file, String kind, byte[] bytes) throws IOException {
+        String text = Base64.getMimeEncoder().encodeToString(bytes);
+        Files.writeString(file, "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(kind, text));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     }
 
     private static int freePort() throws IOException {

@@ -20,6 +20,7 @@ public enum Tool {
     MINIO("MinIO", "minio", "--version"),
     /** With initdb and psql beside it. */
     POSTGRES("PostgreSQL", "postgres", "--version"),
+    PGBOUNCER("PgBouncer", "pgbouncer", "--version"),
     CHROMIUM("Chromium", "chromium", "--version"),
     PYTHON("Python", "python3", "--version"),
     /** A Python with pyarrow, pyiceberg and pyspark. Spark takes the Java that is on the PATH. */

@@ -4,4 +4,9 @@ package reckon.transfer;
 public interface Progress {
     /** @param share from 0 to 1 */
     void at(double share, String step);
+
+    /** What the user must see, however soon after the last step it comes. */
+    default void tell(String news) {
+        at(0, news);
+    }
 }

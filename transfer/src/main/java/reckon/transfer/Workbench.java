@@ -93,7 +93,7 @@ public final class Workbench implements AutoCloseable {
         } catch (SQLException e) {
             throw failure(e);
         } finally {
-            FileUtils.deleteQuietly(scratch.path.toFile());
+            scratch.remove();
         }
     }
 }

@@ -42,6 +42,7 @@ public record CsvTarget(
 
     @Override
     public Receipt take(Parcel parcel) throws IOException {
+        parcel.requireOwnTables();
         SortedMap<String, String> request = new TreeMap<>();
         request.put("key", parcel.run.key());
         request.put("run_id", parcel.run.id());

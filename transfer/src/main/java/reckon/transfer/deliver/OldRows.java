@@ -9,7 +9,11 @@ public enum OldRows {
     KEEP,
     DELETE;
 
-    public static void require(@Nullable OldRows declared, PublishedRun run) {
+    public static void require(@Nullable OldRows declared, Parcel parcel) {
+        PublishedRun run = parcel.run;
+        if (declared != DELETE) {
+            parcel.requireOwnTables();
+        }
         if (declared == null && !run.replaces().isEmpty()) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,

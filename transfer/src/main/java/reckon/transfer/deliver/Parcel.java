@@ -49,6 +49,10 @@ public final class Parcel implements AutoCloseable {
 
     public final PublishedRun run;
     public final List<String> tables;
+
+    /** Those that were chosen, but which only earlier versions have. Their old rows can be deleted by themselves. */
+    public final List<String> former;
+
     private final Supplier<S3Store> store;
     private final Progress progress;
     public final Workbench bench;
@@ -61,7 +65,8 @@ public final class Parcel implements AutoCloseable {
         this.run = run;
         this.store = store;
         this.progress = progress;
-        tables = run.choose(chosen);
+        tables = Lists.filter(run.choose(chosen), List.copyOf(run.tables())::contains);
+        former = Lists.filter(run.choose(chosen), name -> !tables.contains(name));
         bench = new Workbench(run.files().stream()
                 .filter(file -> !S3Address.matches(file.location()))
                 .map(file -> Path.of(file.location(), "..").normalize())
@@ -89,6 +94,16 @@ public final class Parcel implements AutoCloseable {
         SortedMap<String, Long> rows = new TreeMap<>();
         tables.forEach(table -> rows.put(table, run.rowsOf(table)));
         return rows;
+    }
+
+    void requireOwnTables() {
+        if (!former.isEmpty()) {
+            throw run.lacks(former.getFirst());
+        }
+    }
+
+    void tell(String news) {
+        progress.tell(news);
     }
 
     public void report(String step) {

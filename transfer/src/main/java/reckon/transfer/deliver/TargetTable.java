@@ -28,30 +28,33 @@ record TargetTable(String schema, String name, boolean exists) {
     /** PostgreSQL silently cuts a longer name. */
     private static final int LONGEST_NAME_BYTES = 63;
 
-    /** The one that SQL would find by the name in quotes, or else without them. */
-    static TargetTable find(Postgres postgres, String name) {
-        List<List<String>> found =
-                postgres.rows("""
-                SELECT relnamespace::regnamespace, relname, relkind IN ('r', 'p') AND relpersistence = 'p'
-                FROM pg_class WHERE oid = coalesce(to_regclass(?), to_regclass(?))""", identifier(whole(name)), identifier(name.toLowerCase(Locale.ROOT)));
-        if (found.isEmpty()) {
-            String schema = postgres.rows("SELECT quote_ident(current_schema())")
-                    .getFirst()
-                    .getFirst();
-            if (schema.isEmpty()) {
-                throw new ReckonException(
-                        USAGE, "the database has no schema to deliver to; name one that exists with --schema");
-            }
-            return new TargetTable(schema, name, false);
-        }
-        List<String> row = found.getFirst();
-        if (!row.get(2).equals("t")) {
+    /**
+     * The one that SQL would find by the name in quotes, or else without them. A new one would lie in the first schema.
+     *
+     * @param schemas quoted, in the order of a search path
+     */
+    static TargetTable find(Postgres postgres, List<String> schemas, String name) {
+        return postgres.rows("""
+                        SELECT schema, relname FROM unnest(?::text[]) WITH ORDINALITY AS path (schema, place)
+                        JOIN pg_class ON relnamespace = schema::regnamespace
+                        WHERE relname::text IN (?, ?) ORDER BY relname::text <> ?, place""", schemas.toArray(String[]::new), name, name.toLowerCase(Locale.ROOT), name).stream()
+                .findFirst()
+                .map(row -> new TargetTable(row.get(0), row.get(1), true))
+                .orElseGet(() -> new TargetTable(schemas.getFirst(), name, false));
+    }
+
+    /** Its partitions too, which hold the rows. */
+    void requireLogged(Postgres postgres) {
+        for (List<String> unsafe : postgres.rows("""
+                SELECT relnamespace::regnamespace, relname FROM pg_class
+                WHERE oid IN (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass))
+                    AND NOT (relkind IN ('r', 'p') AND relpersistence = 'p') ORDER BY 2""", sql(), sql())) {
             throw new ReckonException(
                     USAGE,
-                    "%s.%s is no plain, logged table, so its rows might not be kept together with the record of their delivery"
-                            .formatted(row.get(0), row.get(1)));
+                    ("%s.%s is no plain, logged table, so rows for %s might not be kept together with the record of their"
+                                    + " delivery. If it is unlogged, mend that with ALTER TABLE ... SET LOGGED.")
+                            .formatted(unsafe.get(0), unsafe.get(1), this));
         }
-        return new TargetTable(row.get(0), row.get(1), true);
     }
 
     private static String whole(String name) {
@@ -66,6 +69,7 @@ record TargetTable(String schema, String name, boolean exists) {
     }
 
     void create(Postgres postgres, List<Parcel.Column> columns) {
+        var _ = whole(name);
         List<String> declared = new ArrayList<>(Lists.map(
                 columns,
                 column -> identifier(whole(column.name())) + " "
@@ -110,16 +114,6 @@ record TargetTable(String schema, String name, boolean exists) {
                                 .formatted(this, taken, Plural.of(parcel.run.rowsOf(table), "row")));
             }
         };
-    }
-
-    /** Deletes the rows of a run, which must be as many as it brought. */
-    void delete(Postgres postgres, Delivery old) {
-        long deleted = Parcel.take(new ArrayList<>(postgres.columnsOf(sql())), PostgresColumn::name, RUN_KEY)
-                .map(column -> postgres.rows(
-                        "DELETE FROM %s WHERE %s = ?".formatted(sql(), identifier(column.name())), old.key()))
-                .map(result -> Long.parseLong(result.getFirst().getFirst()))
-                .orElse(0L);
-        old.requireDeleted(deleted, toString());
     }
 
     @Override

@@ -49,9 +49,13 @@ record ExactColumn(String label, PostgresColumn column, Type type) {
                 : null;
     }
 
+    static boolean isText(String declared) {
+        return declared.replace(" ", "").matches("(?i)text|varchar");
+    }
+
     private static Type declaredType(String label, PostgresColumn column, String declared) {
         String type = declared.toUpperCase(Locale.ROOT).replace(" ", "");
-        if (type.equals("TEXT") || type.equals("VARCHAR")) {
+        if (isText(declared)) {
             return Type.VARCHAR;
         }
         Type decimal = isAmount(column) && type.matches("(DECIMAL|NUMERIC)\\([0-9]{1,2},[0-9]{1,2}\\)")

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,8 +31,11 @@ import reckon.warehouse.Names;
  *
  * @param tables as SQL names them, perhaps with a schema
  * @param types declared, by {@code table.column}
+ * @param obeysPolicies whether to take the rows that row-level security shows, and not to refuse such a table
  */
-public record Extract(PostgresUrl url, List<String> tables, Map<String, String> types) {
+public record Extract(PostgresUrl url, List<String> tables, Map<String, String> types, boolean obeysPolicies) {
+    private static final int MOST_TRIES = 5;
+
     private record Relation(String name, String qualified, boolean lockable) {}
 
     public Extract {
@@ -43,17 +47,72 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
         SortedMap<String, String> request = new TreeMap<>(types);
         request.put("database", url.toString());
         request.put("tables", String.join(" ", tables));
+        if (obeysPolicies) {
+            request.put("row_security", "on");
+        }
+        for (List<String> alike : Lists.grouped(tables, Extract::folderOf)) {
+            if (alike.size() > 1) {
+                throw new ReckonException(
+                        USAGE,
+                        "%s would go to the same folder. Name one with its schema."
+                                .formatted(String.join(" and ", alike)));
+            }
+        }
         return place.fill(request, draft -> {
-            try (Postgres postgres = new Postgres(url)) {
-                List<Relation> relations =
-                        tables.stream().map(name -> find(postgres, name)).toList();
-                takeSnapshot(postgres, relations);
-                List<List<ExactColumn>> columns = columnsOf(postgres, relations);
-                for (int i = 0; i < relations.size(); i++) {
-                    write(postgres, relations.get(i), columns.get(i), draft, progress);
+            for (int tries = 1; ; tries++) {
+                Optional<String> changed = copy(draft, progress);
+                if (changed.isEmpty()) {
+                    return;
                 }
+                if (tries == MOST_TRIES) {
+                    throw new ReckonException(
+                            ReckonException.Kind.DATA,
+                            ("%s was reloaded or got other partitions during the last of %d tries, of which none saw one state of the"
+                                            + " database. Repeat the command later. A table that only a function reads is held still if --table names it.")
+                                    .formatted(changed.get(), tries));
+                }
+                progress.at(0, "starting again, since %s has changed".formatted(changed.get()));
+                draft.clear();
             }
         });
+    }
+
+    /** Returns a relation that has changed beside the snapshot, and then the files do not count. */
+    private Optional<String> copy(Draft draft, Progress progress) {
+        try (Postgres postgres = new Postgres(url)) {
+            List<Relation> relations = Lists.map(tables, name -> find(postgres, name));
+            Snapshot snapshot = new Snapshot(
+                    postgres,
+                    Lists.map(Lists.filter(relations, Relation::lockable), Relation::qualified),
+                    Lists.map(relations, Relation::qualified),
+                    obeysPolicies);
+            Optional<String> early = snapshot.findChange();
+            if (early.isPresent()) {
+                return early;
+            }
+            List<List<ExactColumn>> columns = columnsOf(postgres, relations);
+            if (types.values().stream().anyMatch(ExactColumn::isText)) {
+                // A database may be set to round the floats in a value's text.
+                postgres.execute("SET LOCAL extra_float_digits = 3");
+            }
+            for (int i = 0; i < relations.size(); i++) {
+                write(postgres, relations.get(i), columns.get(i), draft, progress);
+            }
+            return snapshot.end();
+        } catch (ReckonException e) {
+            throw Postgres.isOfAPolicy(e)
+                    ? new ReckonException(
+                            USAGE,
+                            e.getMessage()
+                                    + "\nRow-level security may hide rows from this role, or from a view's owner. Use a role with BYPASSRLS, or"
+                                    + " give --enable-row-security if the rows that the policies show are all that you want.",
+                            e)
+                    : e;
+        }
+    }
+
+    private static String folderOf(String table) {
+        return Names.encode(table.replace("\"", ""));
     }
 
     private Relation find(Postgres postgres, String name) {
@@ -66,20 +125,6 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
                         USAGE,
                         "%s has no table or view %s. Name it as in SQL: schema.name, with \"Capitals\" in double quotes."
                                 .formatted(url, name)));
-    }
-
-    /** The locks come first, since a table that is truncated or rewritten after a snapshot is taken looks empty in it. */
-    private static void takeSnapshot(Postgres postgres, List<Relation> relations) {
-        postgres.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-        relations.stream()
-                .filter(Relation::lockable)
-                .forEach(relation -> postgres.execute("LOCK " + relation.qualified() + " IN ACCESS SHARE MODE"));
-        // A materialized view can be locked only by a query, which does so before it takes its snapshot.
-        postgres.execute(String.join(
-                " UNION ALL ",
-                relations.stream()
-                        .map(relation -> "(SELECT 1 FROM " + relation.qualified() + " LIMIT 0)")
-                        .toList()));
     }
 
     private List<List<ExactColumn>> columnsOf(Postgres postgres, List<Relation> relations) {
@@ -126,7 +171,7 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
         var table = new StagePlan.Table(
                 relation.name(),
                 Lists.map(columns, each -> factory.create(each.column().name(), each.type())));
-        Path file = draft.add(Names.encode(relation.name().replace("\"", "")) + "/part-00000.parquet");
+        Path file = draft.add(folderOf(relation.name()) + "/part-00000.parquet");
         draft.count(relation.name(), TableFiles.writeAlone("extract", table, rows, file));
     }
 }

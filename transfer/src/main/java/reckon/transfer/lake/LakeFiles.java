@@ -3,7 +3,6 @@ package reckon.transfer.lake;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import reckon.iceberg.scan.Locations;
+import reckon.input.Lasting;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -54,7 +54,7 @@ record LakeFiles(Supplier<S3Store> store) implements FileIO {
         if (S3Address.matches(place)) {
             store.get().upload(file, S3Address.parse(place));
         } else {
-            sync(Files.copy(file, withParents(place)));
+            Lasting.syncUpwards(Files.copy(file, withParents(place)));
         }
     }
 
@@ -63,22 +63,13 @@ record LakeFiles(Supplier<S3Store> store) implements FileIO {
         if (S3Address.matches(place)) {
             store.get().put(S3Address.parse(place), bytes);
         } else {
-            sync(Files.write(withParents(place), bytes));
+            Lasting.syncUpwards(Files.write(withParents(place), bytes));
         }
     }
 
     private static Path withParents(String place) throws IOException {
         PathUtils.createParentDirectories(Path.of(place));
         return Path.of(place);
-    }
-
-    /** With its name, and those of the folders above it, which may be new. */
-    private static void sync(Path file) throws IOException {
-        for (Path next = file; next != null && Files.isWritable(next); next = next.getParent()) {
-            try (FileChannel channel = FileChannel.open(next)) {
-                channel.force(true);
-            }
-        }
     }
 
     private static String plain(String location) {

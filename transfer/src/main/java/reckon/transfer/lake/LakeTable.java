@@ -1,24 +1,27 @@
 package reckon.transfer.lake;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.DeleteFiles;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.transfer.deliver.Delivery;
+import reckon.transfer.deliver.Holder;
 import reckon.transfer.deliver.OldRows;
 import reckon.transfer.deliver.PublishedRun;
 
@@ -26,29 +29,37 @@ import reckon.transfer.deliver.PublishedRun;
  * One state of a lake's table, and the changes to it that are not committed yet. The records of deliveries are its properties,
  * which outlive its snapshots. Each change of them comes with a snapshot, so the commit's condition on the branch guards them too.
  */
-final class LakeTable {
+final class LakeTable implements Holder {
     private static final String PROPERTY = "reckon.delivered.";
+    private static final String SUMMARY = "reckon.run-key";
 
     /**
      * Fields may be added, but never renamed.
      *
      * @param tables all that the run has
+     * @param sequenceNumber of the snapshot that added the rows, if the record has it
      */
     private record Stored(
-            String runId, long rows, List<String> tables, List<String> replaces, String oldRows, boolean deleted) {}
+            String runId,
+            long rows,
+            List<String> tables,
+            List<String> replaces,
+            String oldRows,
+            boolean deleted,
+            @Nullable Long sequenceNumber) {}
 
+    private final PublishedRun run;
+    private final Table loaded;
     private final TableIdentifier identifier;
     private final BaseTransaction change;
     private final SortedMap<String, Stored> records = new TreeMap<>();
 
-    LakeTable(TableIdentifier identifier, Table loaded) {
+    LakeTable(TableIdentifier identifier, Table loaded, PublishedRun run) {
         this.identifier = identifier;
+        this.loaded = loaded;
+        this.run = run;
         change = (BaseTransaction) loaded.newTransaction();
         Map<String, String> properties = change.startMetadata().properties();
-        if (properties.containsKey("encryption.key-id")) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE, loaded.name() + " is encrypted, which Reckon cannot write");
-        }
         properties.forEach((name, value) -> {
             if (name.startsWith(PROPERTY)) {
                 records.put(name.substring(PROPERTY.length()), Json.TEXT.readValue(value, Stored.class));
@@ -60,6 +71,11 @@ final class LakeTable {
         return change.table();
     }
 
+    boolean isSameAs(LakeTable other) {
+        return identifier.name().equalsIgnoreCase(other.identifier.name())
+                && loaded.location().equals(other.loaded.location());
+    }
+
     /** Files that were written for one state suit another that gives the same. */
     List<Object> shape() {
         return List.of(
@@ -69,72 +85,109 @@ final class LakeTable {
                 table().spec().specId());
     }
 
-    /** Of the run, of those that it replaces, and of those that replace it. */
-    List<Delivery> around(PublishedRun run) {
+    @Override
+    public List<Delivery> records() {
         return records.keySet().stream()
-                .filter(key -> key.equals(run.key())
-                        || run.replaces().contains(key)
-                        || stored(key).replaces.contains(run.key()))
                 .map(key -> {
                     Stored stored = stored(key);
                     return new Delivery(
-                            key, stored.runId, identifier.name(), stored.rows, stored.oldRows, stored.deleted);
+                            key, stored.runId, stored.rows, stored.replaces, stored.oldRows, stored.deleted);
                 })
+                .filter(record -> record.concerns(run))
                 .toList();
     }
 
-    /** All that a delivered run has. */
-    List<String> tablesOf(Delivery delivery) {
-        return stored(delivery.key()).tables;
+    /** The tables of the runs that it has a record of. The cluster does not know those of a very old run. */
+    List<String> recordedNames() {
+        return records().stream()
+                .flatMap(record -> stored(record.key()).tables.stream())
+                .toList();
+    }
+
+    @Override
+    public Found rowsOf(String key) {
+        return filesOf(key).found();
+    }
+
+    private RunFiles filesOf(String key) {
+        return RunFiles.of(loaded, change.startMetadata().currentSnapshot(), key);
+    }
+
+    /** It was rolled back if the line of snapshots passes the delivery by. Where that line has expired, only the rows can tell. */
+    @Override
+    public Optional<String> lossOf(Delivery record) {
+        TableMetadata state = change.startMetadata();
+        Snapshot own = state.snapshots().stream()
+                .filter(snapshot -> snapshot.summary() != null
+                        && record.key().equals(snapshot.summary().get(SUMMARY)))
+                .reduce((_, later) -> later)
+                .orElse(null);
+        long number = Objects.requireNonNullElse(
+                stored(record.key()).sequenceNumber, own == null ? 0L : own.sequenceNumber());
+        List<Snapshot> before = lineFrom(own);
+        List<Snapshot> line = lineFrom(state.currentSnapshot());
+        boolean isPassedBy = line.isEmpty()
+                || (!line.contains(own)
+                        && line.stream()
+                                .anyMatch(snapshot -> snapshot.sequenceNumber() < number || before.contains(snapshot)));
+        return isPassedBy ? Optional.of("The table was rolled back or replaced since.") : Optional.empty();
+    }
+
+    private List<Snapshot> lineFrom(@Nullable Snapshot last) {
+        List<Snapshot> line = new ArrayList<>();
+        if (last != null) {
+            SnapshotUtil.ancestorsOf(last.snapshotId(), change.startMetadata()::snapshot)
+                    .forEach(line::add);
+        }
+        return line;
+    }
+
+    @Override
+    public String howToForget(Delivery record) {
+        return "remove that table's property " + PROPERTY + record.key();
     }
 
     private Stored stored(String key) {
         return Objects.requireNonNull(records.get(key));
     }
 
-    void append(PublishedRun run, List<DataFile> files, @Nullable OldRows oldRows) {
-        AppendFiles append = change.newAppend().set("reckon.run-key", run.key());
-        files.forEach(append::appendFile);
-        append.commit();
-        long rows = files.stream().mapToLong(DataFile::recordCount).sum();
-        record(
-                run.key(),
-                new Stored(run.id(), rows, List.copyOf(run.tables()), run.replaces(), OldRows.textOf(oldRows), false));
+    void requireWritable() {
+        if (change.startMetadata().properties().containsKey("encryption.key-id")) {
+            throw new ReckonException(ReckonException.Kind.USAGE, this + " is encrypted, which Reckon cannot write");
+        }
     }
 
-    /** Drops the files of a run, which must have all of its rows and no others. */
+    void append(List<DataFile> files, @Nullable OldRows oldRows) {
+        AppendFiles append = change.newAppend().set(SUMMARY, run.key());
+        files.forEach(append::appendFile);
+        append.commit();
+        record(
+                run.key(),
+                new Stored(
+                        run.id(),
+                        files.stream().mapToLong(DataFile::recordCount).sum(),
+                        List.copyOf(run.tables()),
+                        run.replaces(),
+                        OldRows.textOf(oldRows),
+                        false,
+                        table().currentSnapshot().sequenceNumber()));
+    }
+
+    /** Drops the files in which {@link #rowsOf} has found a run's rows. */
     void delete(Delivery old) {
-        Types.NestedField column = table().schema().caseInsensitiveFindField(Delivery.RUN_KEY);
-        if (column == null) {
-            old.requireDeleted(0, table().name());
-            return;
-        }
-        try {
-            change.newDelete()
-                    .deleteFromRowFilter(Expressions.equal(column.name(), old.key()))
-                    .commit();
-        } catch (ValidationException e) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    ("The rows of run '%s' may share a file of %s with others, as after a compaction. Delete them with the lake's"
-                                    + " own engine, and say --old-rows keep. Nothing was changed.")
-                            .formatted(old.key(), table().name()),
-                    e);
-        }
-        String deleted = table().currentSnapshot().summary().getOrDefault(SnapshotSummary.DELETED_RECORDS_PROP, "0");
-        old.requireDeleted(Long.parseLong(deleted), table().name());
+        DeleteFiles deletion = change.newDelete().validateFilesExist();
+        filesOf(old.key()).files().forEach(deletion::deleteFile);
+        deletion.commit();
         Stored was = stored(old.key());
-        record(old.key(), new Stored(was.runId, was.rows, was.tables, was.replaces, was.oldRows, true));
+        record(
+                old.key(),
+                new Stored(was.runId, was.rows, was.tables, was.replaces, was.oldRows, true, was.sequenceNumber));
     }
 
     private void record(String key, Stored stored) {
         change.updateProperties()
                 .set(PROPERTY + key, Json.TEXT.writeValueAsString(stored))
                 .commit();
-    }
-
-    boolean isChanged() {
-        return !change.currentMetadata().changes().isEmpty();
     }
 
     /** The library's own commit would repeat the changes on a newer state, which may have this very run. */
@@ -144,5 +197,10 @@ final class LakeTable {
 
     TableCommit commit() {
         return TableCommit.create(identifier, change.startMetadata(), change.currentMetadata());
+    }
+
+    @Override
+    public String toString() {
+        return loaded.name();
     }
 }

@@ -5,25 +5,21 @@ import static reckon.plan.ReckonException.Kind.UNREACHABLE;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.ForbiddenException;
-import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -36,10 +32,9 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
-import reckon.transfer.deliver.Delivery;
+import reckon.transfer.deliver.Changes;
 import reckon.transfer.deliver.OldRows;
 import reckon.transfer.deliver.Parcel;
-import reckon.transfer.deliver.PublishedRun;
 import reckon.transfer.deliver.Target;
 
 /**
@@ -96,7 +91,7 @@ public final class LakeTarget implements Target {
 
     @Override
     public Receipt take(Parcel parcel) throws IOException {
-        OldRows.require(oldRows, parcel.run);
+        OldRows.require(oldRows, parcel);
         try (RESTSessionCatalog catalog = new RESTSessionCatalog(
                 config -> HTTPClient.builder(config)
                         .uri(config.get("uri"))
@@ -128,69 +123,28 @@ public final class LakeTarget implements Target {
     /** @param written by earlier attempts, for each {@link LakeTable#shape} */
     private Receipt attempt(RESTSessionCatalog catalog, Parcel parcel, Map<List<Object>, List<DataFile>> written)
             throws IOException {
-        PublishedRun run = parcel.run;
-        Map<String, LakeTable> lacking = new LinkedHashMap<>();
-        for (String published : parcel.tables) {
-            LakeTable table = load(catalog, published)
-                    .orElseThrow(() -> new ReckonException(
-                            USAGE,
-                            "%s has no table %s. Create it there, or choose others with --table."
-                                    .formatted(address, published)));
-            if (!Delivery.isAmong(table.around(run), run, published, oldRows, this)) {
-                lacking.put(published, table);
-            }
-        }
+        Changes<LakeTable> changes = new LakeTables(catalog, session, namespace, parcel).changesFor(oldRows, address);
+        List<LakeTable> changed = Lists.distinct(Lists.join(
+                Lists.map(changes.deletions, Changes.Deletion::table), List.copyOf(changes.lacking.values())));
+        changed.forEach(LakeTable::requireWritable);
         Map<LakeTable, LakeWriter> writers = new LinkedHashMap<>();
-        for (var next : lacking.entrySet()) {
+        for (var next : changes.lacking.entrySet()) {
             writers.put(
                     next.getValue(),
                     new LakeWriter(parcel, next.getKey(), next.getValue().table()));
         }
-        List<LakeTable> changed = new ArrayList<>(lacking.values());
-        List<String> notes = new ArrayList<>();
-        if (oldRows == OldRows.DELETE) {
-            changed.addAll(dropped(catalog, run, changed));
-            for (LakeTable table : changed) {
-                for (Delivery old : table.around(run)) {
-                    if (old.standsBefore(run)) {
-                        table.delete(old);
-                        notes.add(old.noteOfDeletion(table.table().name()));
-                    }
-                }
-            }
-        }
+        changes.deletions.forEach(old -> old.table().delete(old.record()));
         for (var next : writers.entrySet()) {
             List<DataFile> files = written.get(next.getKey().shape());
             if (files == null) {
                 files = next.getValue().write(lake);
                 written.put(next.getKey().shape(), files);
             }
-            next.getKey().append(run, files, oldRows);
+            next.getKey().append(files, oldRows);
         }
         parcel.report("committing");
-        commit(catalog, changed.stream().filter(LakeTable::isChanged).toList());
-        return new Receipt(parcel.rows(), lacking.isEmpty(), notes);
-    }
-
-    /** The tables that an earlier version of the run has, and it has not. */
-    private List<LakeTable> dropped(RESTSessionCatalog catalog, PublishedRun run, List<LakeTable> written) {
-        return written.stream()
-                .flatMap(table -> table.around(run).stream().flatMap(old -> table.tablesOf(old).stream()))
-                .filter(table -> !run.has(table))
-                .distinct()
-                .flatMap(table -> load(catalog, table).stream())
-                .toList();
-    }
-
-    /** By its name as it is, or else in lower case. */
-    private Optional<LakeTable> load(RESTSessionCatalog catalog, String table) {
-        TableIdentifier identifier = TableIdentifier.of(namespace, table);
-        try {
-            return Optional.of(new LakeTable(identifier, catalog.loadTable(session, identifier)));
-        } catch (NoSuchTableException | NoSuchNamespaceException absent) {
-            String lower = table.toLowerCase(Locale.ROOT);
-            return lower.equals(table) ? Optional.empty() : load(catalog, lower);
-        }
+        commit(catalog, changed);
+        return changes.receipt();
     }
 
     private void commit(RESTSessionCatalog catalog, List<LakeTable> tables) {
@@ -204,8 +158,9 @@ public final class LakeTarget implements Target {
             throw new ReckonException(
                     USAGE,
                     tables.size() > 1
-                            ? address
-                                    + " cannot commit several tables together. Deliver one at a time with --table. Nothing was delivered."
+                            ? ("%s cannot commit several tables together, and this delivery changes %s. Deliver one at a time with"
+                                            + " --table, first those that only an earlier version has. Nothing was delivered.")
+                                    .formatted(address, String.join(", ", Lists.map(tables, LakeTable::toString)))
                             : address + " takes no commits",
                     e);
         }

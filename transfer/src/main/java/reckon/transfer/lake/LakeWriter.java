@@ -16,9 +16,12 @@ import org.apache.commons.io.FileUtils;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import reckon.plan.Lists;
@@ -112,7 +115,7 @@ final class LakeWriter {
     private DataFile store(Path file, PartitionData partition, LakeFiles lake) throws IOException {
         String name = UUID.randomUUID() + ".parquet";
         DataFiles.Builder builder = DataFiles.builder(table.spec());
-        String location = table.locationProvider().newDataLocation(name);
+        String location = locations().newDataLocation(name);
         if (table.spec().isPartitioned()) {
             builder.withPartition(partition);
         }
@@ -122,6 +125,17 @@ final class LakeWriter {
                 .withFileSizeInBytes(Files.size(file))
                 .withMetrics(metricsOf(file))
                 .build();
+    }
+
+    /**
+     * The table's own provider may be a class of its engine, and needs Hadoop's to name a table whose data lies outside its folder.
+     * So the library's is told that the data's place is the table's.
+     */
+    private LocationProvider locations() {
+        Map<String, String> properties = new HashMap<>(table.properties());
+        properties.remove(TableProperties.WRITE_LOCATION_PROVIDER_IMPL);
+        return LocationProviders.locationsFor(
+                properties.getOrDefault(TableProperties.WRITE_DATA_LOCATION, table.location()), properties);
     }
 
     private Metrics metricsOf(Path file) {

@@ -11,18 +11,33 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.apache.commons.io.FileUtils;
 import reckon.input.OwnedFolder;
 
 /** One attempt's files. They lie in a hidden folder under names without an ending, so that no glob takes them for data. */
 public final class Draft implements AutoCloseable {
+    private static final String PREFIX = ".reckon-draft-";
+
     private final OwnedFolder folder;
     private final SortedMap<String, Path> files = new TreeMap<>();
     private final SortedMap<String, Long> tables = new TreeMap<>();
 
     Draft(Path parent) throws IOException {
-        folder = new OwnedFolder(Files.createDirectories(parent), ".reckon-draft-");
+        folder = new OwnedFolder(Files.createDirectories(parent), PREFIX);
         folder.make();
+    }
+
+    /** Deletes those of attempts that were killed. */
+    static void sweep(Path parent) {
+        new OwnedFolder(parent, PREFIX).sweep();
+    }
+
+    /** To begin again. */
+    public void clear() throws IOException {
+        for (Path file : files.values()) {
+            Files.deleteIfExists(file);
+        }
+        files.clear();
+        tables.clear();
     }
 
     public Path folder() {
@@ -56,6 +71,6 @@ public final class Draft implements AutoCloseable {
 
     @Override
     public void close() {
-        FileUtils.deleteQuietly(folder.path.toFile());
+        folder.remove();
     }
 }

@@ -1,7 +1,9 @@
 package reckon.transfer.place;
 
+import static reckon.input.Lasting.sync;
+import static reckon.input.Lasting.syncUpwards;
+
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -9,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.IOConsumer;
+import reckon.input.Lasting;
 
 /** The folder is made beside its place and renamed, which fails if another has come first. */
 final class FolderPlace extends Place {
@@ -27,7 +30,8 @@ final class FolderPlace extends Place {
         if (!Files.exists(record)) {
             throw notEmpty();
         }
-        sync(placeOfDrafts());
+        Draft.sweep(placeOfDrafts());
+        syncUpwards(placeOfDrafts());
         return Optional.of(Contents.read(Files.readAllBytes(record), record));
     }
 
@@ -45,7 +49,7 @@ final class FolderPlace extends Place {
         sync(Files.write(whole.resolve(Contents.RECORD), contents.bytes()));
         sync(Files.write(whole.resolve(Contents.LIST), contents.listBytes()));
         try (Stream<Path> all = Files.walk(whole)) {
-            IOConsumer.forEach(all.filter(Files::isDirectory), FolderPlace::sync);
+            IOConsumer.forEach(all.filter(Files::isDirectory), Lasting::sync);
         }
         try {
             Files.move(whole, folder, StandardCopyOption.ATOMIC_MOVE);
@@ -59,12 +63,6 @@ final class FolderPlace extends Place {
     @Override
     Path placeOfDrafts() {
         return folder.resolve("..").normalize();
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 
     @Override

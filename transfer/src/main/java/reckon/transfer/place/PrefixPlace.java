@@ -3,6 +3,7 @@ package reckon.transfer.place;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
@@ -45,8 +46,6 @@ final class PrefixPlace extends Place {
     }
 
     private void complete(Contents contents) throws IOException {
-        List<S3Store.Listed> drafts =
-                store.list(prefix.bucket(), prefix.resolve(DRAFTS).folderPrefix());
         if (!isWhole()) {
             try {
                 for (int i = 0; i < contents.files().size(); i++) {
@@ -60,7 +59,25 @@ final class PrefixPlace extends Place {
                 }
             }
         }
-        drafts.forEach(draft -> store.delete(draft.address()));
+        requireListOf(contents);
+        try {
+            store.list(prefix.bucket(), prefix.resolve(DRAFTS).folderPrefix())
+                    .forEach(draft -> store.delete(draft.address()));
+        } catch (ReckonException _) {
+            // The receiver has the files, whatever becomes of the drafts. A bucket may forbid deleting.
+        }
+    }
+
+    /** Two attempts can both have won on a store that ignores conditions, if a release that did not try the store made them. */
+    private void requireListOf(Contents contents) {
+        if (store.parse(prefix.resolve(Contents.LIST), InputStream::readAllBytes)
+                .filter(list -> Arrays.equals(list, contents.listBytes()))
+                .isEmpty()) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "The %s of %s is not that of its %s, so it may have another attempt's files. Use another place."
+                            .formatted(Contents.LIST, this, Contents.RECORD));
+        }
     }
 
     private boolean isWhole() {
@@ -83,6 +100,15 @@ final class PrefixPlace extends Place {
 
     @Override
     void offer(Draft draft, Contents contents) throws IOException {
+        S3Address probe = prefix.resolve(DRAFTS + "/" + contents.attempt() + "-probe");
+        var _ = store.create(probe, new byte[1]);
+        if (store.create(probe, new byte[1])) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    ("The store of %s ignores If-None-Match on writes, so two attempts could mix their files there. Use a store that"
+                                    + " honours it, or fill a folder and copy that, with %s last.")
+                            .formatted(this, Contents.LIST));
+        }
         for (int i = 0; i < contents.files().size(); i++) {
             store.upload(draft.localOf(contents.files().get(i)), hidden(contents, i));
         }

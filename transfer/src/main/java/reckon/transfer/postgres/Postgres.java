@@ -6,22 +6,21 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.copy.PGCopyOutputStream;
+import org.postgresql.util.PSQLException;
 import reckon.plan.ReckonException;
 import reckon.transfer.Queries;
 
-/** One session. Closing it rolls back what is not committed. */
+/**
+ * One session, with the settings that psql would have. Whatever is set here lasts only for a transaction, since a pooler may hand
+ * the session on after that. Closing it rolls back what is not committed.
+ */
 public final class Postgres implements AutoCloseable {
-    /** Whatever the server, the role and this machine prefer, values have one spelling, with all their digits. */
-    private static final String SETTINGS = """
-            SET TimeZone = 'UTC'; SET DateStyle = 'ISO, YMD'; SET extra_float_digits = 3; SET bytea_output = 'hex';
-            SET standard_conforming_strings = on;
-            SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 6""";
-
     private final PostgresUrl url;
     private final Connection connection;
 
@@ -32,7 +31,13 @@ public final class Postgres implements AutoCloseable {
         } catch (SQLException e) {
             throw failure(e);
         }
-        execute(SETTINGS);
+    }
+
+    /** The server then notices within two minutes if this machine is gone, and frees the transaction's locks. */
+    public void begin(String modes) {
+        execute("BEGIN " + modes);
+        execute(
+                "SET LOCAL tcp_keepalives_idle = 30; SET LOCAL tcp_keepalives_interval = 10; SET LOCAL tcp_keepalives_count = 6");
     }
 
     public static String identifier(String name) {
@@ -46,6 +51,11 @@ public final class Postgres implements AutoCloseable {
 
     public void execute(String sql, Object... parameters) {
         var _ = rows(sql, parameters);
+    }
+
+    /** False also for a NULL. */
+    public boolean holds(String condition, Object... parameters) {
+        return rows("SELECT " + condition, parameters).getFirst().getFirst().equals("t");
     }
 
     /** @param relation a qualified and quoted name */
@@ -92,6 +102,15 @@ public final class Postgres implements AutoCloseable {
                         message + "\nRepeat the command, which does nothing twice.",
                         cause)
                 : new ReckonException(ReckonException.Kind.DATA, message, cause);
+    }
+
+    /** Whether a statement failed since {@code row_security} is off. The message may be in any language, and its code means any lack of rights. */
+    public static boolean isOfAPolicy(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof PSQLException refusal
+                        && refusal.getServerErrorMessage() != null
+                        && "check_enable_rls"
+                                .equals(refusal.getServerErrorMessage().getRoutine()));
     }
 
     @Override

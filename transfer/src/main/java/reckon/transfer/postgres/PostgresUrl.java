@@ -117,6 +117,10 @@ public final class PostgresUrl {
     Properties properties() {
         Properties properties = new Properties();
         properties.put("tcpKeepAlive", "true");
+        // A pooler hands a session on with the statements that were named in it.
+        properties.put("prepareThreshold", "0");
+        properties.put("socketFactory", PsqlSockets.class.getName());
+        properties.put("sslfactory", PsqlSockets.Tls.class.getName());
         values.forEach((name, value) -> {
             String property = Objects.requireNonNull(SETTINGS.get(name)).property();
             if (!property.isEmpty()) {

@@ -8,10 +8,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 import reckon.sql.Sql;
@@ -21,6 +25,8 @@ import reckon.transfer.CuttingProxy;
 import reckon.transfer.Progress;
 import reckon.transfer.Workbench;
 import reckon.transfer.place.Place;
+import reckon.transfer.postgres.Postgres;
+import reckon.transfer.postgres.PostgresUrl;
 
 class ExtractTest {
     private static final Progress UNSEEN = (_, _) -> {};
@@ -175,8 +181,9 @@ class ExtractTest {
 
         assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "failing")).hasMessageContaining("division by zero");
         try (CuttingProxy proxy = new CuttingProxy(database.port(), (_, text) -> text.contains("row 4000"))) {
-            assertThatThrownBy(() -> new Extract(CuttingProxy.urlOf(proxy.before(database)), List.of("t"), Map.of())
-                            .into(place(), UNSEEN))
+            assertThatThrownBy(
+                            () -> new Extract(CuttingProxy.urlOf(proxy.before(database)), List.of("t"), Map.of(), false)
+                                    .into(place(), UNSEEN))
                     .isInstanceOfSatisfying(
                             ReckonException.class,
                             e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.UNREACHABLE));
@@ -185,12 +192,128 @@ class ExtractTest {
         assertThat(folder).isEmptyDirectory();
     }
 
+    @Test
+    void rowsThatAPolicyHidesRefuseItAlsoBehindAViewOrAFunction() throws IOException {
+        String role = "billing_of_" + database.name();
+        database.psql("""
+                CREATE ROLE %1$s LOGIN PASSWORD 'word'; CREATE TABLE t AS SELECT generate_series(1, 3) AS n; GRANT SELECT ON t TO %1$s;
+                ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (n = 1);
+                CREATE VIEW viewed AS TABLE t; ALTER VIEW viewed OWNER TO %1$s;
+                CREATE FUNCTION f() RETURNS SETOF t LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE t; END';
+                CREATE VIEW called AS SELECT * FROM f(); GRANT SELECT ON called TO %1$s""".formatted(role));
+        PostgresUrl url =
+                new PostgresUrl(database.url().replace(LocalPostgres.USER, role), Map.of("PGPASSWORD", "word"));
+
+        for (String table : List.of("t", "viewed", "called")) {
+            assertThatThrownBy(() -> new Extract(url, List.of(table), Map.of(), false).into(place(), UNSEEN))
+                    .hasMessageContaining("--enable-row-security");
+        }
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "viewed")).hasMessageContaining("a view's owner");
+        new Extract(url, List.of("t"), Map.of(), true).into(place(), UNSEEN);
+
+        assertThat(read("n", "t", "")).containsExactly("1");
+    }
+
+    /** Each change keeps the sum of the parts equal to the total, and commits while the total is being copied. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE parts ATTACH PARTITION loaded FOR VALUES IN (20); UPDATE a_total SET n = 37",
+                "ALTER TABLE heir INHERIT plain; UPDATE a_total SET n = 22",
+                "ALTER TABLE rates_1 NO INHERIT rates; UPDATE a_total SET n = 15",
+                "TRUNCATE rates; INSERT INTO rates VALUES (3); UPDATE a_total SET n = 14",
+                "ALTER TABLE rates RENAME TO former; ALTER TABLE heir RENAME TO rates; UPDATE a_total SET n = 16",
+                "DROP TABLE rates CASCADE; CREATE TABLE rates AS SELECT 9 AS n; UPDATE a_total SET n = 20"
+            })
+    void aChangeThatNoSnapshotHidesMakesItStartAgain(String change) throws IOException {
+        createParts();
+        AtomicBoolean changed = new AtomicBoolean();
+
+        extract(
+                Map.of(),
+                (_, _) -> {
+                    if (!changed.getAndSet(true)) {
+                        database.psql("BEGIN; " + change + "; COMMIT");
+                    }
+                },
+                "a_total",
+                "all_parts");
+
+        assertThat(read("sum(n)", "all_parts", ""))
+                .isEqualTo(read("n", "a_total", ""))
+                .isEqualTo(database.psql("TABLE a_total"));
+    }
+
+    @Test
+    void itGivesUpOnATableThatIsAlwaysReloadedButNotForAnIndexOrALatePartition() throws IOException {
+        createParts();
+        Progress reloading = (_, step) -> {
+            if (step.startsWith("a_total")) {
+                database.psql("TRUNCATE rates");
+            }
+        };
+        assertThatThrownBy(() -> extract(Map.of(), reloading, "a_total", "all_parts"))
+                .hasMessageContaining("public.rates was reloaded");
+        assertThat(folder).isEmptyDirectory();
+
+        extract(
+                Map.of(),
+                (_, step) -> {
+                    assertThat(step).doesNotContain("again");
+                    database.psql(
+                            step.startsWith("a_total")
+                                    ? "CREATE INDEX ON rates (n)"
+                                    : "SELECT 'ALTER TABLE parts ATTACH PARTITION loaded DEFAULT' FROM pg_class WHERE relname = 'loaded' AND NOT relispartition \\gexec");
+                },
+                "a_total",
+                "all_parts");
+        assertThat(read("sum(n)", "all_parts", "")).containsExactly("11");
+    }
+
+    private void createParts() {
+        database.psql("""
+                CREATE TABLE a_total AS SELECT 17 AS n; CREATE TABLE plain AS SELECT 1 AS n; CREATE TABLE heir AS SELECT 5 AS n;
+                CREATE TABLE parts (n int) PARTITION BY LIST (n); CREATE TABLE parts_1 PARTITION OF parts FOR VALUES IN (10);
+                INSERT INTO parts VALUES (10); CREATE TABLE loaded AS SELECT 20 AS n;
+                CREATE TABLE rates AS SELECT 4 AS n; CREATE TABLE rates_1 () INHERITS (rates); INSERT INTO rates_1 VALUES (2);
+                CREATE FUNCTION f() RETURNS SETOF int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT n FROM rates; END';
+                CREATE VIEW all_parts AS TABLE plain UNION ALL TABLE parts UNION ALL SELECT f()""");
+    }
+
+    @Test
+    void aViewThatIsBeingRefreshedComesWithTheTablesOfItsTime() throws IOException {
+        database.psql("CREATE TABLE t AS SELECT 1 AS n; CREATE MATERIALIZED VIEW v AS TABLE t");
+        CompletableFuture<?> copy;
+        try (Postgres job = new Postgres(CuttingProxy.urlOf(database))) {
+            job.execute("BEGIN; UPDATE t SET n = 2; REFRESH MATERIALIZED VIEW v");
+            copy = CompletableFuture.supplyAsync(
+                    () -> Uncheck.get(() -> extract(Map.of(), UNSEEN, "t", "v")), Thread.ofPlatform()::start);
+            database.await(
+                    "SELECT count(*) = 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'");
+            job.execute("COMMIT");
+        }
+        copy.join();
+
+        assertThat(read("n", "t", "")).isEqualTo(read("n", "v", "")).containsExactly("2");
+    }
+
+    @Test
+    void twoNamesForOneFolderAreRefused() throws IOException {
+        database.psql("CREATE TABLE \"Rates\" AS SELECT 1 AS n; CREATE TABLE rates AS SELECT 2 AS n");
+
+        assertThatThrownBy(() -> extract(Map.of(), UNSEEN, "\"Rates\"", "Rates"))
+                .hasMessageContaining("Name one with its schema");
+        extract(Map.of(), UNSEEN, "\"Rates\"", "public.Rates");
+
+        assertThat(read("n", "public.Rates", "")).containsExactly("2");
+    }
+
     private Place place() throws IOException {
         return Place.at(folder.resolve("out").toString(), S3Store::shared);
     }
 
     private Place.Filled extract(Map<String, String> types, Progress progress, String... tables) throws IOException {
-        return new Extract(CuttingProxy.urlOf(database), List.of(tables), types).into(place(), progress);
+        return new Extract(CuttingProxy.urlOf(database), List.of(tables), types, false).into(place(), progress);
     }
 
     private List<String> read(String expression, String table, String rest) throws IOException {

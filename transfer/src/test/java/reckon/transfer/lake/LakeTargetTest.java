@@ -11,10 +11,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Table;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.ReckonException;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
@@ -197,6 +201,118 @@ class LakeTargetTest {
 
             assertThat(remote.python(LocalS3.shared(), KEYS)).containsExactly("mon tue", "mon tue");
         }
+    }
+
+    @Test
+    void aTableThatOnlyAnEarlierVersionHasGetsACommitOfItsOwn() throws IOException {
+        lake.python(TWO_TABLES);
+        lake.hasTransactions = false;
+        PublishedRun first = Runs.after(folder, null, "mon", 1, "invoices", "lines");
+        PublishedRun second = Runs.after(folder, first, "mon-b", 2, "invoices");
+        deliver(first, to(null), "invoices");
+        deliver(first, to(null), "lines");
+
+        assertThatThrownBy(() -> deliver(second, to(DELETE), "invoices"))
+                .hasMessageContainingAll("lake.billing.lines", "first those");
+        assertThatThrownBy(() -> deliver(second, to(KEEP), "lines")).hasMessageContaining("has no table lines");
+        deliver(second, to(DELETE), "lines");
+        deliver(second, to(DELETE), "invoices");
+
+        lake.hasTransactions = true;
+        assertThat(lake.python(KEYS)).containsExactly("mon-b mon-b", "");
+    }
+
+    @Test
+    void oldRowsGoFromATableThatThePipelineOrTheLakeHasRenamed() throws IOException {
+        lake.python(TWO_TABLES + "lake.create_table('billing.bills', table('lines').schema())");
+        PublishedRun first = Runs.after(folder, null, "mon", 1, "invoices", "lines", "unsent");
+        deliver(first, to(null), "invoices", "lines");
+        lake.python("lake.rename_table('billing.lines', 'billing.items')");
+
+        deliver(Runs.after(folder, first, "mon-b", 2, "bills", "unsent"), to(DELETE), "bills");
+
+        assertThat(lake.python(
+                        "print(*(len(table(name).scan().to_arrow()) for name in ('invoices', 'items', 'bills')))"))
+                .containsExactly("0 0 2");
+    }
+
+    @Test
+    void aTableMayBeOlderThanItsRunKeyAndLieApartFromItsData() throws IOException {
+        lake.python("""
+                old = pa.table({"n": [7]})
+                t = lake.create_table("billing.t", old.schema)
+                t.append(old)
+                from pyiceberg.types import StringType
+                t.update_schema().add_column("run_key", StringType()).commit()
+                t.transaction().set_properties({"write.object-storage.enabled": "true", "write.data.path": "file://%s"}).commit_transaction()
+                """.formatted(folder.resolve("data")));
+        PublishedRun first = Runs.after(folder, null, "a-key-that-is-longer-than-most-bounds", 2, "t");
+        deliver(first, to(null));
+
+        deliver(Runs.after(folder, first, "mon-b", 1, "t"), to(DELETE));
+
+        assertThat(lake.python(
+                        "print(sorted(tuple(row.values()) for row in table('t').scan().to_arrow().to_pylist()))"))
+                .containsExactly("[(0, 'mon-b'), (7, None)]");
+        assertThat(folder.resolve("data")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void aDeleteFileBesideTheOldRowsHoldsACorrectionUp() throws IOException {
+        lake.python(TWO_TABLES);
+        deliver(night("mon", 2), to(null));
+        Table table = lake.table("invoices");
+        table.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
+                        .ofEqualityDeletes(1)
+                        .withPath(folder.resolve("deletes.parquet").toString())
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        deliver(night("tue", 1), to(null));
+
+        assertThatThrownBy(() -> deliver(night("mon-b", 1, "mon"), to(DELETE))).hasMessageContaining("delete files");
+        assertThat(deliver(night("mon", 2), to(null)).repeated()).isTrue();
+        assertThat(deliver(night("tue-b", 1, "tue"), to(DELETE)).notes()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRollbackIsNoticedAndTheWayOnDeliversAgain(int format) throws IOException {
+        lake.python("""
+                for name, more in ("invoices", [("run_key", pa.string())]), ("lines", []):
+                    lake.create_table("billing." + name, pa.schema([("n", pa.int64())] + more), properties={"format-version": "%d"})
+                """.formatted(format));
+        deliver(night("mon", 1), to(null));
+        String rollback =
+                "for name, id in zip(('invoices', 'lines'), (%s)): table(name).manage_snapshots().rollback_to_snapshot(id).commit()"
+                        .formatted(lake.python(
+                                        "print(*(table(name).current_snapshot().snapshot_id for name in ('invoices', 'lines')), sep=',')")
+                                .getFirst());
+        deliver(night("tue", 2), to(null), "lines");
+        deliver(night("mon-b", 3, "mon"), to(DELETE), "invoices");
+        lake.python(rollback);
+        deliver(night("wed", 4), to(null));
+
+        assertThat(deliver(night("mon", 1), to(null), "lines").repeated()).isTrue();
+        assertThatThrownBy(() -> deliver(night("tue", 2), to(null), "lines"))
+                .hasMessageContainingAll("rolled back", "property reckon.delivered.tue");
+        assertThatThrownBy(() -> deliver(night("mon-b", 3, "mon"), to(DELETE), "invoices"))
+                .hasMessageContaining("rolled back");
+        lake.python("""
+                for name, key in ("invoices", "mon-b"), ("lines", "tue"), ("invoices", "wed"):
+                    table(name).transaction().remove_properties("reckon.delivered." + key).commit_transaction()
+                """);
+        deliver(night("tue", 2), to(null), "lines");
+        deliver(night("mon-b", 3, "mon"), to(DELETE), "invoices");
+
+        assertThatThrownBy(() -> deliver(night("wed", 4), to(null)))
+                .hasMessageContaining("4 rows with the run_key 'wed', but no record");
+        assertThat(
+                        lake.python(
+                                "print(*sorted(table('invoices').scan().to_arrow()['run_key'].to_pylist()), len(table('lines').scan().to_arrow()))"))
+                .containsExactly("mon-b mon-b mon-b wed wed wed wed 7");
     }
 
     private Target to(OldRows oldRows) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,19 +18,24 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.HTTPRequest;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
 import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.ee10.servlet.ServletHolder;
 import org.eclipse.jetty.server.Server;
 import reckon.s3.LocalS3;
+import reckon.s3.S3Store;
 import reckon.testing.Tool;
 
 /** Iceberg's own REST catalog on loopback, whose tables pyiceberg makes and reads. */
@@ -43,6 +49,7 @@ public final class LocalLake implements AutoCloseable {
     volatile boolean hasTransactions = true;
 
     private final Path python = Tool.READERS.require();
+    private final List<RESTSessionCatalog> clients = new ArrayList<>();
     private final InMemoryCatalog catalog = new InMemoryCatalog();
     private final Server server = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
 
@@ -69,6 +76,17 @@ public final class LocalLake implements AutoCloseable {
                 .map(name -> catalog.loadTable(TableIdentifier.of("billing", name)))
                 .map(table -> table.currentSnapshot().summary().get("reckon.run-key"))
                 .toList();
+    }
+
+    /** As Iceberg's own library has it, with its files in folders. */
+    Table table(String name) {
+        RESTSessionCatalog client = new RESTSessionCatalog(
+                config -> HTTPClient.builder(config).uri(config.get("uri")).build(),
+                (_, _) -> new LakeFiles(S3Store::shared));
+        clients.add(client);
+        client.initialize(
+                "lake", Map.of("uri", server.getURI().toString(), "token", TOKEN, "rest.auth.type", "oauth2"));
+        return client.loadTable(SessionContext.createEmpty(), TableIdentifier.of("billing", name));
     }
 
     /** What a script prints. It has {@code pa}, the {@code lake} with the namespace {@code billing}, and {@code table(name)}. */
@@ -102,6 +120,9 @@ public final class LocalLake implements AutoCloseable {
 
     @Override
     public void close() throws Exception {
+        for (RESTSessionCatalog client : clients) {
+            client.close();
+        }
         server.stop();
     }
 

@@ -12,14 +12,19 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.s3.FaultyProxy;
+import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
+import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
 
 class PlaceTest {
@@ -95,6 +100,81 @@ class PlaceTest {
         assertThat(place.fill(REQUEST, writing("later")).repeated()).isTrue();
 
         assertWhole();
+    }
+
+    @Test
+    void aStoreThatIgnoresConditionsIsRefusedBeforeAnythingShows() throws IOException {
+        Place honest = place(true);
+        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.DROP_CONDITION)) {
+            assertThatThrownBy(() -> through(proxy).fill(REQUEST, writing("abc")))
+                    .hasMessageContaining("ignores If-None-Match");
+        }
+        assertThat(all().keySet()).allMatch(path -> path.startsWith(".drafts/"));
+
+        honest.fill(REQUEST, writing("abc"));
+        store.put(prefix.resolve("SHA256SUMS"), "of another attempt".getBytes(UTF_8));
+        assertThatThrownBy(() -> honest.fill(REQUEST, writing("abc"))).hasMessageContaining("another attempt's files");
+    }
+
+    @Test
+    void aBucketMayForbidDeleting() throws IOException {
+        var _ = place(true);
+        try (FaultyProxy proxy = new FaultyProxy(
+                "127.0.0.1",
+                LocalS3.shared().endpoint(),
+                (_, line) -> line.startsWith("DELETE") ? Fault.DENY : Fault.NONE)) {
+            assertThat(through(proxy).fill(REQUEST, writing("abc")).repeated()).isFalse();
+            assertThat(through(proxy).fill(REQUEST, writing("later")).repeated())
+                    .isTrue();
+        }
+        assertThat(all().keySet())
+                .filteredOn(path -> !path.startsWith(".drafts/"))
+                .containsExactlyElementsOf(WHOLE);
+    }
+
+    @Test
+    void aKilledAttemptsNamedFilesAreSweptAlsoByARepeat() throws IOException {
+        Place place = place(false);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Path killed = folder.resolve(".reckon-draft-killed");
+            Files.createFile(Files.createDirectories(killed.resolve("whole/a")).resolve("1.csv"));
+            Files.createFile(killed.resolve("owner.lock"));
+
+            place.fill(REQUEST, writing("abc"));
+
+            assertWhole();
+        }
+    }
+
+    @Test
+    void theNamesOfNewFoldersAreSynced() throws IOException {
+        Path events = folder.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            Place.at(folder.resolve("outbox/2027/monday").toString(), S3Store::shared)
+                    .fill(REQUEST, writing("abc"));
+            recording.dump(events);
+        }
+
+        Path real = folder.toRealPath();
+        assertThat(RecordingFile.readAllEvents(events))
+                .filteredOn(event -> event.getEventType().getName().equals("jdk.FileForce"))
+                .map(event -> event.getString("path"))
+                .contains(real + "/outbox/2027", real + "/outbox", real.toString());
+    }
+
+    /** Without keys, since a proxy that drops a header would spoil the signature. */
+    private Place through(FaultyProxy proxy) throws IOException {
+        store.call(
+                "set a policy",
+                client -> client.putBucketPolicy(
+                        it -> it.bucket(prefix.bucket()).policy("""
+                {"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:*",
+                  "Resource": ["arn:aws:s3:::%1$s", "arn:aws:s3:::%1$s/*"]}]}""".formatted(prefix.bucket()))));
+        S3Store faulty = new S3Store(
+                new S3Settings(List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT));
+        return Place.at(prefix.toString(), () -> faulty);
     }
 
     private void assertWhole() {
