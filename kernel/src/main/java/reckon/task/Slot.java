@@ -1,18 +1,21 @@
 package reckon.task;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.duck.Database;
 import reckon.duck.Input;
 import reckon.duck.QueryProcess;
 import reckon.input.scan.Scanner;
+import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.database.Databases;
 
@@ -22,6 +25,7 @@ import reckon.sql.database.Databases;
  */
 final class Slot {
     private static final String SPILL_FOLDER = "duckdb";
+    private static final String OPAQUE_FOLDER = "opaque";
 
     /** The planner has placed every predicate, and one that DuckDB moved could meet a row on which it raises. */
     static final String DISABLED_OPTIMIZERS = Databases.PLANNED_SQL_DISABLES
@@ -114,6 +118,7 @@ final class Slot {
             Databases.Settings wanted = settings(Objects.requireNonNull(attempt));
             if (database == null || !wanted.equals(settings)) {
                 closeDatabases();
+                removeSpill(SPILL_FOLDER);
                 database = Database.open(wanted);
                 settings = wanted;
             }
@@ -131,8 +136,14 @@ final class Slot {
         Database opened;
         synchronized (this) {
             String timeZone = Objects.requireNonNull(attempt).run().timeZone();
+            removeSpill(OPAQUE_FOLDER);
             Databases.Settings written = new Databases.Settings(
-                    1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), Databases.WRITTEN_SQL_DISABLES);
+                    1,
+                    duckBytes,
+                    scratch().resolve(OPAQUE_FOLDER),
+                    timeZone,
+                    List.of(),
+                    Databases.WRITTEN_SQL_DISABLES);
             if (apart) {
                 opaqueProcess = new QueryProcess(written, sql, types, inputs);
                 return opaqueProcess;
@@ -143,11 +154,20 @@ final class Slot {
         return opened.prepare(sql, types, inputs);
     }
 
+    /** A database that was closed while its disk was ill has left its files, beside which DuckDB opens no other. */
+    private void removeSpill(String folder) {
+        try {
+            FileUtils.deleteDirectory(scratch.resolve(folder).toFile());
+        } catch (IOException e) {
+            throw ReckonException.of("remove what an earlier task has spilled", e);
+        }
+    }
+
     synchronized void closeOpaqueDatabase() {
         if (opaqueProcess != null) {
             opaqueProcess.close();
             opaqueProcess = null;
-            File[] left = scratch.resolve("opaque").toFile().listFiles();
+            File[] left = scratch.resolve(OPAQUE_FOLDER).toFile().listFiles();
             Stream.ofNullable(left).flatMap(Stream::of).forEach(File::delete);
         }
         if (opaqueDatabase != null) {

@@ -107,7 +107,7 @@ final class PendingPosts {
     /** A place is taken until the work has ended and its answer is fetched or forgotten. */
     private @Nullable CompletableFuture<Optional<?>> start(Key key, Request request) {
         if (pending.size() >= MOST_PENDING && !pending.containsKey(key) && pendingBeside(key) >= MOST_PENDING) {
-            throw new NotLeaderException("more than " + MOST_PENDING + " requests are under way", null);
+            throw new QueueFullException(MOST_PENDING + " other requests are under way");
         }
         int share = request.isLarge() ? 1 : 0;
         if (!largeWork.tryAcquire(share)) {

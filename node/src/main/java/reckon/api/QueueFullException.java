@@ -1,6 +1,6 @@
 package reckon.api;
 
-/** The submission was not taken, and is to be repeated once a run has ended. */
+/** The request was not taken, and is to be repeated once a run or another request has ended. */
 public final class QueueFullException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

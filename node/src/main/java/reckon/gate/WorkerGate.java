@@ -112,7 +112,9 @@ public final class WorkerGate {
     private synchronized void looked(GateMessage.Welcome asked, Optional<String> obstacle) {
         GateMessage.Welcome now = Objects.requireNonNull(latest);
         looking = false;
-        if (!asksTheSame(asked, now) || doubtsWrites) {
+        boolean isOutdated = !asksTheSame(asked, now);
+        // Each publication moves the mark, so a slow look would never be of the latest one.
+        if (doubtsWrites || (isOutdated && (obstacle.isPresent() || !isSameEpoch(asked, now)))) {
             lookAgain();
             return;
         }
@@ -122,6 +124,9 @@ public final class WorkerGate {
         cause = obstacle.orElse(null);
         if (cleared && !wasCleared) {
             acceptIfReady(now);
+        }
+        if (isOutdated) {
+            lookAgain();
         }
     }
 
@@ -154,6 +159,12 @@ public final class WorkerGate {
 
     private static boolean asksTheSame(GateMessage.Welcome one, GateMessage.Welcome other) {
         return one.warehouse().equals(other.warehouse()) && Objects.equals(one.mark(), other.mark());
+    }
+
+    private static boolean isSameEpoch(GateMessage.Welcome one, GateMessage.Welcome other) {
+        return isSameWarehouse(one, other)
+                && Objects.requireNonNull(one.mark()).epoch()
+                        == Objects.requireNonNull(other.mark()).epoch();
     }
 
     private static boolean isSameWarehouse(GateMessage.Welcome one, GateMessage.Welcome other) {

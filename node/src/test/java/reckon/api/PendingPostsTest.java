@@ -55,6 +55,14 @@ class PendingPostsTest {
     }
 
     @Test
+    void aRequestBeyondTheLimitIsToldToWaitForRoom() {
+        for (int ticket = 0; ticket < 256; ticket++) {
+            assertPending(Map.of("wait", "0", "ticket", "t" + ticket));
+        }
+        assertThatThrownBy(() -> post(Map.of("wait", "0", "ticket", "more"))).isInstanceOf(QueueFullException.class);
+    }
+
+    @Test
     void pollingWithoutATicketSharesWorkButNeverGetsAKeptAnswer() {
         assertPending(Map.of("wait", "0"));
         assertPending(Map.of("wait", "0"));

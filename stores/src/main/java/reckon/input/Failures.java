@@ -32,7 +32,7 @@ public final class Failures {
         }
     }
 
-    /** @param ofThisCopy the kind of failure if the file is missing here, or forbidden */
+    /** @param ofThisCopy the kind of failure if the file is missing here, or its store turns this machine away */
     public static RuntimeException of(String path, ReckonException.Kind ofThisCopy, RuntimeException failure) {
         String cause = String.valueOf(failure.getMessage());
         return switch (failure) {
@@ -48,7 +48,8 @@ public final class Failures {
             case UncheckedIOException io ->
                 new ReckonException(TRANSIENT, "Cannot read " + path + ": " + io.getCause(), failure);
             case ReckonException known
-            when S3Store.isForbidden(known) ->
+            when S3Store.isForbidden(known)
+                    || (known.kind() == DATA && !S3Store.isOfTheObject(known) && S3Store.isRefusal(known)) ->
                 new ReckonException(ofThisCopy, cause.startsWith(path) ? cause : path + ": " + cause, failure);
             case ReckonException known
             when !cause.startsWith(path) -> new ReckonException(known.kind(), path + ": " + cause, failure);

@@ -47,6 +47,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class Gateways {
     private static final int FORBIDDEN = 403;
+    private static final int NOT_IMPLEMENTED = 501;
     private static final int MAX_ATTEMPTS = 12;
     private static final int PROBES_IN_A_TIMEOUT = 10;
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(25);
@@ -253,7 +254,8 @@ final class Gateways {
         if (e.isThrottlingException() || e.statusCode() == HttpStatusCode.SERVICE_UNAVAILABLE) {
             return Kind.THROTTLED;
         }
-        if (e.statusCode() == HttpStatusCode.BAD_GATEWAY || e.statusCode() == HttpStatusCode.GATEWAY_TIMEOUT) {
+        // No wait gives a store what it has not implemented.
+        if (e.statusCode() >= HttpStatusCode.INTERNAL_SERVER_ERROR && e.statusCode() != NOT_IMPLEMENTED) {
             return Kind.UNREACHABLE;
         }
         return isPassing(e) ? Kind.TRANSIENT : Kind.DATA;

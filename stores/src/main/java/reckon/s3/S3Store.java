@@ -154,6 +154,14 @@ public final class S3Store {
                         && refusal.statusCode() == HttpStatusCode.FORBIDDEN);
     }
 
+    /** Whether the store says that the object is gone, has changed or is shorter, as it would to any machine. */
+    public static boolean isOfTheObject(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof NoSuchKeyException
+                        || (cause instanceof S3Exception refusal
+                                && List.of(412, 416).contains(refusal.statusCode())));
+    }
+
     /** Whether the store answered with an error, which says nothing of an object's bytes. */
     public static boolean isRefusal(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(S3Exception.class::isInstance);

@@ -3,6 +3,7 @@ package reckon.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchRuntimeException;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.input.Failures;
 import reckon.plan.ReckonException;
 import reckon.s3.MockStore.Answer;
 
@@ -127,6 +129,23 @@ class StoreErrorsTest {
                     .isInstanceOfSatisfying(
                             ReckonException.class,
                             e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.UNREACHABLE));
+        }
+    }
+
+    @Test
+    void internalErrorsThatLastAreAnOutage() throws IOException {
+        try (MockStore mock = new MockStore(_ -> Answer.error(500, "InternalError"))) {
+            assertThatThrownBy(() -> new S3Store(mock.settings()).list("bucket", "a/"))
+                    .matches(ReckonException::isOutage);
+        }
+    }
+
+    @Test
+    void aStoreThatTurnsOneMachineAwaySaysNothingOfTheFile() throws IOException {
+        try (MockStore mock = new MockStore(_ -> Answer.error(400, "InvalidToken"))) {
+            RuntimeException refusal = catchRuntimeException(() -> new S3Store(mock.settings()).list("bucket", "a/"));
+            assertThat(Failures.of("a/b", ReckonException.Kind.UNREADABLE, refusal))
+                    .hasFieldOrPropertyWithValue("kind", ReckonException.Kind.UNREADABLE);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import reckon.coordinator.member.Absence;
 import reckon.input.Parallel;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
@@ -81,7 +82,9 @@ final class FileRoom {
                 return;
             } else if (!shares.contains(share) || leftNanos <= 0) {
                 throw new ReckonException(
-                        ReckonException.Kind.TRANSIENT, "other requests with many files are still being planned");
+                        ReckonException.Kind.TRANSIENT,
+                        "other requests with many files are still being planned",
+                        new Absence());
             }
             try {
                 TimeUnit.NANOSECONDS.timedWait(this, leftNanos);

@@ -7,13 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import reckon.coordinator.member.Absence;
 import reckon.plan.Priority;
 import reckon.plan.ReckonException;
 
 /**
  * Bounds the requests that are planned at once. The next is a high one, or else the oldest of the project with the fewest
- * turns. One more turn is kept for a high request, so that tonight is not planned after a whole backfill. So is one for a
- * project that finds all turns with one other, whose input may not answer. Safe for any thread.
+ * turns. One more turn is kept for a high request, so that tonight is not planned after a whole backfill. A project
+ * without a turn always gets one, since the others' input may not answer. Safe for any thread.
  */
 final class PlanningTurns {
     final class Turn {
@@ -54,7 +55,9 @@ final class PlanningTurns {
         }
         leave(turn);
         throw new ReckonException(
-                ReckonException.Kind.TRANSIENT, "other requests are still being planned; their input may not answer");
+                ReckonException.Kind.TRANSIENT,
+                "other requests are still being planned; their input may not answer",
+                new Absence());
     }
 
     synchronized Turn ask(String project, Priority priority) {
@@ -95,7 +98,6 @@ final class PlanningTurns {
 
     private boolean hasExtraRoomFor(Turn turn, List<String> projects) {
         return (turn.isHigh && held.stream().noneMatch(other -> other.isExtra && other.isHigh))
-                || (!projects.contains(turn.project)
-                        && projects.stream().distinct().count() == 1);
+                || !projects.contains(turn.project);
     }
 }

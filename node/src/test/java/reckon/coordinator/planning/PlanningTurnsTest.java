@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import reckon.coordinator.member.Absence;
 import reckon.coordinator.planning.PlanningTurns.Turn;
 import reckon.plan.Priority;
 
@@ -29,10 +30,24 @@ class PlanningTurnsTest {
         Turn first = turns.take("a", Priority.NORMAL);
         Turn second = turns.take("b", Priority.NORMAL);
         Turn backfill = turns.ask("a", Priority.NORMAL);
-        Turn later = turns.ask("c", Priority.NORMAL);
+        Turn later = turns.ask("b", Priority.NORMAL);
 
         second.release();
         assertThat(Stream.of(first, backfill, later).filter(turns::isGiven)).containsExactly(first, later);
+    }
+
+    @Test
+    void twoProjectsWhoseRequestsHangKeepNoThirdWaiting() {
+        ask("a", Priority.NORMAL, 4);
+        ask("b", Priority.NORMAL, 4);
+        assertThat(ask("c", Priority.NORMAL, 2)).filteredOn(turns::isGiven).hasSize(1);
+    }
+
+    @Test
+    void aRequestThatGetsNoTurnIsHeldAndNotRefused() {
+        ask("", Priority.NORMAL, 2);
+        assertThatThrownBy(() -> turns.take("", Priority.NORMAL))
+                .matches(failure -> Absence.willPass((RuntimeException) failure));
     }
 
     @Test
