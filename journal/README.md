@@ -177,6 +177,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Where claims meet faults](claims-under-faults.md)
 - [A night does not open the nights behind it](long-history.md)
 - [Tables that were computed from a replaced night](stale-tables.md)
+- [Stale tables by one rule](stale-by-one-rule.md)
 - [What billing once cannot mend](limits-of-billing-once.md)
 
 ## In and out

@@ -73,6 +73,9 @@ final class PlanningOptions {
     @Option(names = "--allow-gaps", description = "Let numbered rows reach no output.")
     boolean allowGaps;
 
+    @Option(names = "--read-replaced", description = "Let an exact key read a replaced run, as a credit note does.")
+    boolean readReplaced;
+
     @Option(
             names = "--max-rejects",
             paramLabel = "N",
@@ -147,6 +150,7 @@ final class PlanningOptions {
                 PipelineFile.placesOf(pipeline.mounts),
                 waivers.dropKeys(),
                 waivers.allowStale(),
+                readReplaced,
                 project,
                 pipeline.excluded);
     }

@@ -35,7 +35,8 @@ final class Admissions {
 
         String id = book.newRunId(admit.admittedAtMillis());
         id = admit.terms().isTrial() ? Trials.idOf(id) : id;
-        queue(Run.queued(id, admit).plus(0, entries), admit);
+        Run run = Run.queued(id, admit).plus(0, entries);
+        queue(StaleReaders.admitted(run, book.publishedBeside(run)), admit);
         return new Reply.Admitted(book.runById(id).orElseThrow(), false);
     }
 

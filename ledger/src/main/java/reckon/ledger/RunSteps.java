@@ -235,7 +235,8 @@ final class RunSteps {
         book.awaitPublication(new Publication(receipt, List.copyOf(publish.files())));
         // The entry that will mark it published is counted now, since its client does not wait for that one.
         Run counted = book.put(committed.plus(1, 1));
-        if (run.profile().replaces() != null) {
+        // A night that reads earlier runs may be a late one.
+        if (run.profile().replaces() != null || !run.profile().reads().isEmpty()) {
             new Turns(book).requeueOvertaken();
         }
         return new Reply.Changed(counted);

@@ -2,9 +2,11 @@ package reckon.ledger;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.Provenance;
@@ -18,11 +20,19 @@ final class StaleReaders {
 
     private StaleReaders() {}
 
+    /** With how much its operator can have seen, which is all that {@code --allow-stale} covers. */
+    static Run admitted(Run run, PublishedRuns published) {
+        return !run.isTrial()
+                        && (run.isUnplanned() || run.profile().use().waivers().allowStale())
+                ? run.with(run.terms().knowing(published.lastTurn()))
+                : run;
+    }
+
     /** A run that builds claims reads what was billed, right or wrong. */
     static Optional<Refused> beforeStart(Run run, PublishedRuns published) {
         return run.buildsClaims()
                 ? Optional.empty()
-                : replacedMeanwhile(run, published)
+                : replaced(run, published)
                         .or(() -> stale(run, published))
                         .map(message -> new Refused(Reason.INVALID, message));
     }
@@ -40,7 +50,10 @@ final class StaleReaders {
                                 : new Provenance(
                                         planned.readings(),
                                         published.lastTurn(),
-                                        new TreeMap<>(inTheWayOf(run, published)))));
+                                        new TreeMap<>(inTheWayOf(run, published)),
+                                        run.profile().replaces() == null
+                                                ? null
+                                                : published.stale().repairedBy(run))));
     }
 
     /** Finding the stale tables takes a pass over all runs, which one that reads none of them is spared. */
@@ -51,35 +64,78 @@ final class StaleReaders {
                 : published.stale().inTheWayOf(run);
     }
 
-    /** An exact key reads a replaced run on purpose only if the correction was there first. */
-    private static Optional<String> replacedMeanwhile(Run run, PublishedRuns published) {
+    /** An exact key reads a replaced run only if the request says so, and if the correction was there first. */
+    private static Optional<String> replaced(Run run, PublishedRuns published) {
+        boolean isMeant = run.profile().use().waivers().readReplaced();
+        return namedBy(run, published)
+                .filter(named -> published
+                        .replacementOf(named.key())
+                        .flatMap(published::find)
+                        .filter(correction -> !isMeant || correction.admittedAtMillis() > run.admittedAtMillis())
+                        .isPresent())
+                .findFirst()
+                .map(named ->
+                        """
+                        Run '%s', which this one reads by its key, was replaced by '%s'%s. Read that one instead. To read the \
+                        replaced one, as a credit note does, submit this run again with --read-replaced.""".formatted(named.key(), published.standingFor(named).key(), isMeant ? " meanwhile" : ""));
+    }
+
+    private static Stream<Run> namedBy(Run run, PublishedRuns published) {
         return run.profile().paths().stream()
                 .flatMap(path -> path.namedKeys().stream())
-                .flatMap(key -> published.replacementOf(key).flatMap(published::find).stream())
-                .filter(correction -> correction.admittedAtMillis() > run.admittedAtMillis())
-                .findFirst()
-                .map(correction ->
-                        "Run '%s', which this one reads by its key, was replaced by '%s' meanwhile. Read that one, or submit this run again to read the replaced one."
-                                .formatted(correction.profile().replaces(), correction.key()));
+                .distinct()
+                .flatMap(key -> published.find(key).stream());
     }
 
     private static Optional<String> stale(Run run, PublishedRuns published) {
         Map<String, List<String>> tables = inTheWayOf(run, published);
-        if (tables.isEmpty() || run.profile().use().waivers().allowStale()) {
+        boolean isAllowed = run.profile().use().waivers().allowStale();
+        long known = Objects.requireNonNullElse(run.terms().knownTurn(), Long.MAX_VALUE);
+        if (tables.entrySet().stream()
+                .allMatch(own -> isAllowed
+                        && own.getValue().stream()
+                                .allMatch(table -> published.stale().since(own.getKey(), table) <= known))) {
             return Optional.empty();
         }
+        List<String> keys = tables.keySet().stream().limit(NAMED_RUNS).toList();
+        Map<String, String> changes = keys.stream()
+                .collect(Collectors.toMap(
+                        key -> key, key -> changedKeys(published.find(key).orElseThrow(), published)));
         return Optional.of("""
-                This run needs stale tables, which were computed from a run that has since been replaced. If they are right \
-                as they are, give --allow-stale once. Otherwise run each of these again, in this order, with its own input \
-                and variables, a new key and:
+                This run needs stale tables, whose sources have since been replaced or have come late.%s If they are right \
+                as they are, give --allow-stale once. Otherwise run each of these again, in this order, with %s, a new key and:
                 %s%s""".formatted(
-                tables.entrySet().stream()
-                        .limit(NAMED_RUNS)
-                        .map(own ->
-                                "    --replaces '%s'  # %s".formatted(own.getKey(), String.join(", ", own.getValue())))
+                isAllowed ? " Some went stale after it was submitted, so its --allow-stale does not cover them." : "",
+                changes.values().stream().allMatch(String::isEmpty)
+                        ? "its own input and variables"
+                        : "its own input, the change in its variables or SQL that stands beside it",
+                keys.stream()
+                        .map(key -> "    --replaces '%s'  # %s%s"
+                                .formatted(key, String.join(", ", tables.get(key)), changes.get(key)))
                         .collect(Collectors.joining("\n")),
                 tables.size() > NAMED_RUNS
                         ? "\n    and %d more, which the next refusal names".formatted(tables.size() - NAMED_RUNS)
                         : ""));
+    }
+
+    /** An exact key does not follow a replacement, so a repair must be given the new one. */
+    private static String changedKeys(Run stale, PublishedRuns published) {
+        return namedBy(stale, published)
+                .filter(named -> published
+                        .replacementOf(named.key())
+                        .flatMap(published::find)
+                        .map(correction -> Lineage.turnOf(correction)
+                                > Lineage.provenanceOf(stale).seen())
+                        .orElse(!published.stale().of(named).isEmpty()))
+                .map(named -> {
+                    Run standing = published.standingFor(named);
+                    return "; read %s in place of %s"
+                            .formatted(
+                                    published.stale().of(standing).isEmpty()
+                                            ? standing.key()
+                                            : "the newest run that replaces it",
+                                    named.key());
+                })
+                .collect(Collectors.joining());
     }
 }

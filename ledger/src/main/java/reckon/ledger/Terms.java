@@ -1,5 +1,6 @@
 package reckon.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -16,13 +17,15 @@ import reckon.plan.Trials;
  * @param trial null for a real run
  * @param submitter the name of the token that started the run; null up to stored format 4
  * @param lastSeen for each series, the last number that the submitter has seen; empty up to stored format 5
+ * @param knownTurn that of the last commit before its admission, if it has {@code --allow-stale} or no plan yet
  */
 public record Terms(
         Priority priority,
         int yields,
         @Nullable Trial trial,
         @Nullable String submitter,
-        SortedMap<String, Long> lastSeen) {
+        SortedMap<String, Long> lastSeen,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long knownTurn) {
     public static final Terms NORMAL = of(Priority.NORMAL);
 
     /** After these no later run goes first. */
@@ -39,20 +42,29 @@ public record Terms(
     }
 
     public static Terms of(Priority priority) {
-        return new Terms(priority, 0, null, null, Collections.emptySortedMap());
+        return new Terms(priority, 0, null, null, Collections.emptySortedMap(), null);
     }
 
     public Terms after(Map<String, Long> seen) {
-        return new Terms(priority, yields, trial, submitter, new TreeMap<>(seen));
+        return new Terms(priority, yields, trial, submitter, new TreeMap<>(seen), knownTurn);
+    }
+
+    Terms knowing(long turn) {
+        return new Terms(priority, yields, trial, submitter, lastSeen, turn);
     }
 
     public Terms by(String token) {
-        return new Terms(priority, yields, trial, token, lastSeen);
+        return new Terms(priority, yields, trial, token, lastSeen, knownTurn);
     }
 
     public Terms asTrialAt(long nowMillis, @Nullable String output) {
         return new Terms(
-                priority, yields, new Trial(nowMillis + Trials.KEPT_FOR.toMillis(), output), submitter, lastSeen);
+                priority,
+                yields,
+                new Trial(nowMillis + Trials.KEPT_FOR.toMillis(), output),
+                submitter,
+                lastSeen,
+                knownTurn);
     }
 
     public boolean isTrial() {
@@ -69,6 +81,6 @@ public record Terms(
     }
 
     Terms yielded() {
-        return new Terms(priority, yields + 1, trial, submitter, lastSeen);
+        return new Terms(priority, yields + 1, trial, submitter, lastSeen, knownTurn);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.published.Receipt;
 import reckon.plan.published.RunProfile;
 
@@ -13,6 +14,7 @@ final class Scripted {
     final List<Receipt> receipts = new ArrayList<>();
     private LedgerState state = new LedgerState();
     private long index;
+    private String digest;
 
     Scripted(String id) {
         apply(new Command.Identify(id));
@@ -24,6 +26,12 @@ final class Scripted {
 
     static RunProfile replaces(String key, String table, String... reads) {
         return new RunProfile(true, List.of(table), List.of(reads), key);
+    }
+
+    /** From now on, all runs have this digest of SQL, variables and files, and not one of their own. */
+    Scripted asking(String request) {
+        digest = request;
+        return this;
     }
 
     LedgerView view() {
@@ -43,7 +51,7 @@ final class Scripted {
     }
 
     Run admit(String key, RunProfile profile) {
-        return ((Reply.Admitted) apply(admission(key, key, false, profile))).run();
+        return ((Reply.Admitted) apply(admission(key, digest == null ? key : digest, false, profile))).run();
     }
 
     Run run(String key) {
@@ -56,13 +64,20 @@ final class Scripted {
     }
 
     Reply commit(String key) {
+        return commit(key, List.of());
+    }
+
+    private Reply commit(String key, List<OutputFile> files) {
         int execution = view().execution(run(key).id()).map(Execution::number).orElse(0);
-        return apply(
-                new Command.Publish(run(key).id(), 1, execution, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
+        return apply(new Command.Publish(run(key).id(), 1, execution, new TreeMap<>(), new TreeMap<>(), files, "{}"));
     }
 
     void publish(String key) {
-        assertThat(commit(key)).isInstanceOf(Reply.Changed.class);
+        publish(key, List.of());
+    }
+
+    void publish(String key, List<OutputFile> files) {
+        assertThat(commit(key, files)).isInstanceOf(Reply.Changed.class);
         receipts.add(view().unpublished().getLast().receipt());
         apply(new Command.MarkPublished(run(key).id(), null));
     }

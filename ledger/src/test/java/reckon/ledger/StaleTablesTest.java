@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Json;
@@ -24,7 +26,7 @@ class StaleTablesTest {
     private static final String BALANCES = "night-*/balance/*.parquet";
     private static final Waivers ALLOW_STALE = new Waivers(false, false, false, true);
 
-    private Scripted ledger = new Scripted("one");
+    private Scripted ledger = new Scripted("one").asking("same");
 
     @Test
     void correctionOutdatesTheLaterNightsAndOnlyTheirCarriedTables() {
@@ -62,17 +64,23 @@ class StaleTablesTest {
         ledger.publish("night-1-b", night("night-1"));
 
         assertThat(refusalOf("sum", report(balanceOf("night-4")))).containsSubsequence("night-2", "night-3", "night-4");
+        assertThat(ledger.run("sum").result().error())
+                .containsSubsequence("read night-1-b in place of night-1", "in place of night-2", "in place of night-3")
+                .doesNotContain("its own input and variables");
     }
 
     @Test
-    void replacedRunIsReadByItsKeyOnPurpose() {
+    void replacedRunIsReadByItsKeyOnlyOnPurpose() {
         nights(3);
         ledger.publish("night-2-b", night("night-2"));
         ledger.publish("night-3-b", night("night-3"));
-        ledger.publish("credit", report(balanceOf("night-3")));
-        ledger.publish("night-3-c", night("night-3-b"));
-
+        assertThat(refusalOf("night-4", report(balanceOf("night-3")))).contains("'night-3-b'", "--read-replaced");
+        ledger.publish(
+                "credit", profile(null, new Waivers(false, false, false, false, true), "sum", balanceOf("night-3")));
         assertThat(staleKeys()).isEmpty();
+
+        ledger.publish("night-3-c", night("night-3-b"));
+        assertThat(staleKeys()).doesNotContain("credit");
     }
 
     @Test
@@ -114,9 +122,9 @@ class StaleTablesTest {
     /** Four pipelines read each other at random, in circles too. Each repair follows the advice. */
     @Test
     void anyHistoryIsRepairedInTheAdvisedOrder() {
-        for (int seed = 0; seed < 60; seed++) {
+        for (int seed = 0; seed < Integer.getInteger("seeds", 60); seed++) {
             Random random = new Random(seed);
-            ledger = new Scripted("one");
+            ledger = new Scripted("one").asking("same");
             List<List<String>> paths = IntStream.range(0, 4)
                     .mapToObj(_ -> IntStream.range(0, 4)
                             .filter(_ -> random.nextInt(3) == 0)
@@ -159,7 +167,7 @@ class StaleTablesTest {
     }
 
     @Test
-    void twoPipelinesThatReadEachOtherAreRepairedInOrder() {
+    void twoPipelinesThatReadEachOtherAreRepairedInTwoRounds() {
         String sums = "sum-*/sum/*.parquet";
         for (int n = 1; n <= 3; n++) {
             ledger.publish("night-" + n, profile(null, Waivers.NONE, "balance", sums));
@@ -168,12 +176,14 @@ class StaleTablesTest {
         ledger.publish("night-1-b", profile("night-1", Waivers.NONE, "balance", sums));
 
         assertThat(staleKeys()).containsExactly("sum-1", "night-2", "sum-2", "night-3", "sum-3");
-        for (String key : staleKeys()) {
-            ledger.publish(
-                    key + "-b",
-                    key.startsWith("sum")
-                            ? profile(key, Waivers.NONE, "sum", BALANCES)
-                            : profile(key, Waivers.NONE, "balance", sums));
+        for (int round = 0; round < 2; round++) {
+            for (String key : advised("all-" + round)) {
+                ledger.publish(
+                        key + "-b",
+                        key.startsWith("sum")
+                                ? profile(key, Waivers.NONE, "sum", BALANCES)
+                                : profile(key, Waivers.NONE, "balance", sums));
+            }
         }
         assertThat(staleKeys()).isEmpty();
     }
@@ -202,6 +212,62 @@ class StaleTablesTest {
 
         ledger.publish("night-2-c", night("night-2-b"));
         assertThat(staleKeys()).containsExactly("night-3", "other", "night-4", "night-5");
+    }
+
+    @Test
+    void allowStaleCoversNoCorrectionThatCameAfterIt() {
+        nights(3);
+        ledger.publish("night-2-b", night("night-2"));
+        ledger.admit("sum", profile(null, ALLOW_STALE, "sum", balanceOf("night-3")));
+        ledger.publish("night-2-c", night("night-2-b"));
+
+        assertThat(ledger.run("sum").result().error()).contains("does not cover", "'night-3'");
+        ledger.publish("sum", profile(null, ALLOW_STALE, "sum", balanceOf("night-3")));
+        assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
+    void rollUpThatNightsReadGoesStaleWithTheirCorrectionsButNotByItself() {
+        String sums = "sum*/sum/*.parquet";
+        ledger.publish("night-1", profile(null, Waivers.NONE, "balance", sums));
+        ledger.publish("sum", report(BALANCES));
+        ledger.publish("night-2", profile(null, Waivers.NONE, "balance", sums));
+        ledger.publish("sum-b", profile("sum", Waivers.NONE, "sum", BALANCES));
+        assertThat(staleKeys()).containsExactly("night-2");
+        ledger.publish("night-2-b", profile("night-2", Waivers.NONE, "balance", sums));
+        assertThat(staleKeys()).isEmpty();
+
+        ledger.publish("night-2-c", profile("night-2-b", Waivers.NONE, "balance", sums));
+        assertThat(refusalOf("year", profile(null, Waivers.NONE, "year", sums))).contains("'sum-b'");
+        ledger.publish("sum-c", profile("sum-b", Waivers.NONE, "sum", BALANCES));
+        ledger.publish("night-2-d", profile("night-2-c", Waivers.NONE, "balance", sums));
+        assertThat(staleKeys()).isEmpty();
+
+        ledger.publish("sum-d", profile("sum-c", Waivers.NONE, "sum", BALANCES));
+        ledger.asking("other files").publish("night-2-e", profile("night-2-d", Waivers.NONE, "balance", sums));
+        assertThat(staleKeys()).contains("sum-d");
+    }
+
+    @Test
+    void rollUpInACircleFollowsTheRepairsOfItsNights() {
+        String sums = "sum*/sum/*.parquet";
+        List<String> paths = List.of(sums, "rates*/rates/*.parquet");
+        Function<String, RunProfile> night =
+                replaces -> new RunProfile(true, List.of("balance"), paths, replaces, null, IndexUse.NONE)
+                        .with(Provenance.of(Lists.map(paths, path -> Reading.ofAll(path, List.of("balance")))));
+        ledger.publish("rates", profile(null, Waivers.NONE, "rates", "none/t/*.parquet"));
+        ledger.publish("sum", report(BALANCES));
+        List.of("night-1", "night-2").forEach(key -> ledger.publish(key, night.apply(null)));
+        ledger.publish("sum-b", profile("sum", Waivers.NONE, "sum", BALANCES));
+        ledger.publish("rates-b", profile("rates", Waivers.NONE, "rates", "none/t/*.parquet"));
+
+        for (int round = 0; round < 2; round++) {
+            List<String> keys = advised("all-" + round);
+            assertThat(keys).hasSize(3).first().asString().startsWith("sum");
+            keys.forEach(key -> ledger.publish(
+                    key + "b", key.startsWith("sum") ? profile(key, Waivers.NONE, "sum", BALANCES) : night.apply(key)));
+        }
+        assertThat(staleKeys()).isEmpty();
     }
 
     @Test
@@ -235,7 +301,7 @@ class StaleTablesTest {
         ledger.publish("night-2-b", night("night-2"));
 
         assertThat(ledger.run("indirect").result().error()).contains("--replaces 'night-3'");
-        assertThat(ledger.run("named").result().error()).contains("replaced by 'night-2-b' meanwhile");
+        assertThat(ledger.run("named").result().error()).contains("replaced by 'night-2-b'");
         assertThat(ledger.run("untouched").state()).isEqualTo(Run.State.RUNNING);
         assertThat(ledger.run("direct").state()).isEqualTo(Run.State.QUEUED);
         ledger.replan("direct");
@@ -293,7 +359,8 @@ class StaleTablesTest {
         assertThat(staleKeys()).isEmpty();
 
         ledger.publish("night-3-b", night("night-3"));
-        assertThat(staleKeys()).containsExactly("night-4");
+        // Night 1's replacement was shown night 3, and nothing says that it left that out.
+        assertThat(staleKeys()).containsExactly("night-4", "night-1-b", "night-3-b");
         assertThat(stale().of(ledger.run("night-4"))).containsExactly("balance", "moves");
     }
 
@@ -329,7 +396,7 @@ class StaleTablesTest {
     }
 
     private void recoverFrom(List<Receipt> receipts) {
-        ledger = new Scripted("two");
+        ledger = new Scripted("two").asking("same");
         ledger.apply(new Command.CatchUp(receipts));
     }
 
@@ -341,6 +408,18 @@ class StaleTablesTest {
         Run run = ledger.admit(key, profile);
         assertThat(run.result().refused()).isTrue();
         return run.result().error();
+    }
+
+    /** The runs that a reader of every table is told to replace. */
+    private List<String> advised(String key) {
+        String error = ledger.admit(key, profile(null, Waivers.NONE, "all", "*/*/*.parquet"))
+                .result()
+                .error();
+        return Pattern.compile("--replaces '(.*?)'")
+                .matcher(error)
+                .results()
+                .map(found -> found.group(1))
+                .toList();
     }
 
     private StaleTables stale() {

@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param mounts by the first name of a path, where it is read instead of under {@code input}
  * @param dropKeys whether a replacement may release keys that later runs saw as claimed
  * @param allowStale whether it may read tables that were computed from a run which has since been replaced
+ * @param readReplaced whether an exact key may read a run that has been replaced
  * @param project whose runs, series and indexes it meets
  * @param exclude globs of input files to leave out
  */
@@ -61,6 +62,7 @@ public record PipelineRequest(
         SortedMap<String, String> mounts,
         Boolean dropKeys,
         Boolean allowStale,
+        Boolean readReplaced,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> exclude) {
     /** The input of a request that may read no file. Nothing can lie under it. */
@@ -79,6 +81,7 @@ public record PipelineRequest(
         allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
         dropKeys = Objects.requireNonNullElse(dropKeys, false);
         allowStale = Objects.requireNonNullElse(allowStale, false);
+        readReplaced = Objects.requireNonNullElse(readReplaced, false);
         dryRun = Objects.requireNonNullElse(dryRun, false);
         project = Objects.requireNonNullElse(project, Project.NONE);
         priority =
@@ -148,6 +151,6 @@ public record PipelineRequest(
     }
 
     public IndexHistory.Waivers waivers() {
-        return new IndexHistory.Waivers(allowDuplicates, again, dropKeys, allowStale);
+        return new IndexHistory.Waivers(allowDuplicates, again, dropKeys, allowStale, readReplaced);
     }
 }

@@ -1,5 +1,6 @@
 package reckon.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,39 +8,49 @@ import org.jspecify.annotations.Nullable;
  * A path under {@code published/} that a run has read. It is a stored format.
  *
  * @param tables the run's tables that were computed from it; none if only a check reads it
- * @param filtered the columns by which its filter may have ruled tables out
+ * @param filter a row matters to the run only if it passes all limits of one of these lists; null up to stored format 9
+ * @param filtered in its place up to stored format 9, the columns by which the filter may have ruled tables out
  * @param bounds of those columns, over all tables that were not ruled out; null if all were
  */
 public record Reading(
         String path,
         List<String> tables,
         List<String> filtered,
-        @Nullable List<Span> bounds) {
-    /** @param read the tables that the filter has not ruled out */
-    public static Reading of(String path, List<String> tables, List<String> filtered, List<TableOutline> read) {
-        return new Reading(
-                path,
-                tables,
-                filtered,
-                read.isEmpty() ? null : Span.ofAll(Lists.map(read, table -> spansIn(table, filtered))));
+        @Nullable List<Span> bounds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<Limit>> filter) {
+    public static Reading of(String path, List<String> tables, List<List<Limit>> filter) {
+        return new Reading(path, tables, List.of(), List.of(), filter);
     }
 
     /** For a run of which only its paths are known. */
     public static Reading ofAll(String path, List<String> tables) {
-        return new Reading(path, tables, List.of(), List.of());
+        return new Reading(path, tables, List.of(), List.of(), null);
     }
 
-    /** Of a table that the path showed. It is true for all that were read, and for those that lie between them. */
+    /** Of any table under the path, also of one that came after the run. */
+    public boolean mayRead(TableOutline table) {
+        return filter == null
+                || (table.rows() > 0
+                        && filter.stream().anyMatch(all -> all.stream().allMatch(limit -> limit.mayPass(table))));
+    }
+
+    /** Of a table that the path showed. */
     public boolean mayHaveRead(TableOutline table) {
-        return bounds != null && liesWithin(table, bounds);
+        return bounds != null && liesWithin(table, bounds) && mayRead(table);
     }
 
     /** Whether the filter rules out a correction too, given that it has ruled out the former table. */
     public boolean rulesOutAsWell(TableOutline former, TableOutline correction) {
-        return correction.rows() == 0
-                || (former.rows() > 0
-                        && former.schema().equals(correction.schema())
-                        && liesWithin(correction, spansIn(former, filtered)));
+        if (correction.rows() == 0) {
+            return true;
+        }
+        // In another schema, the same number may count other units.
+        if (!former.schema().equals(correction.schema())) {
+            return false;
+        }
+        return filter != null
+                ? !mayRead(correction)
+                : former.rows() > 0 && !filtered.isEmpty() && liesWithin(correction, spansIn(former, filtered));
     }
 
     private static boolean liesWithin(TableOutline table, List<Span> bounds) {

@@ -24,7 +24,7 @@ public record Span(String column, boolean text, String least, String greatest) {
 
     /** Of spans of one column. */
     public static final Comparator<Span> BY_GREATEST =
-            (one, other) -> (one.text ? TEXTS : NUMBERS).compare(one.greatest, other.greatest);
+            (one, other) -> orderOf(one.text).compare(one.greatest, other.greatest);
 
     /** For each column that has a span in every one of the parts. */
     public static List<Span> ofAll(List<List<Span>> parts) {
@@ -53,12 +53,16 @@ public record Span(String column, boolean text, String least, String greatest) {
         return Optional.ofNullable(found).filter(span -> Spelling.same(span.column, column));
     }
 
+    static Comparator<String> orderOf(boolean text) {
+        return text ? TEXTS : NUMBERS;
+    }
+
     boolean encloses(Span other) {
         return text == other.text && with(other).equals(this);
     }
 
     private Span with(Span other) {
-        Comparator<String> order = text ? TEXTS : NUMBERS;
+        Comparator<String> order = orderOf(text);
         return new Span(
                 column,
                 text,

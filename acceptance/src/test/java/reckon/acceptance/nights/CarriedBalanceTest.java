@@ -74,10 +74,49 @@ class CarriedBalanceTest {
         office.publish("of-9", report + 9);
 
         assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("night-3"), key("of-2"));
-        office.publish(
-                "early",
-                "CREATE TABLE $own_sum AS FROM 'published/$own-night-*/$own_balance/*.parquet' WHERE night <= 2");
+        String early = "CREATE TABLE $own_sum AS FROM 'published/$own-night-*/$own_balance/*.parquet' WHERE night <= 2";
+        assertThat(office.refusal("early", early)).contains(key("night-3"));
+        office.publish("night-3-b", NIGHT, "variables", variables(3, 100), "replaces", key("night-3"));
+        office.publish("early", early);
         assertThat(madeStale(correct("night-2-c", "night-2-b", 9))).contains(key("of-9"));
+    }
+
+    @Test
+    void aLateNightOutdatesTheNightsAfterItAndSoDoesItsCorrection() {
+        List.of(1, 3).forEach(this::balanceAfter);
+        assertThat(madeStale(office.publish("night-2", NIGHT, "variables", variables(2, 100))))
+                .containsExactly(key("night-3"));
+        office.publish("night-3-b", NIGHT, "variables", variables(3, 100), "replaces", key("night-3"));
+
+        assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("night-3-b"));
+        office.publish("night-3-c", NIGHT, "variables", variables(3, 100), "replaces", key("night-3-b"));
+        assertThat(balanceAfter(4)).containsExactly("4,310.00");
+    }
+
+    @Test
+    void aRollUpThatOpenedNoNightGoesStaleWhenACorrectionPassesItsFilter() {
+        nights(2);
+        office.publish("rebate", """
+                CREATE VIEW moves AS FROM 'published/$own-night-*/$own_moves/*.parquet';
+                CREATE TABLE $own_rebate AS SELECT sum(amount) AS total FROM moves WHERE amount >= 1000;
+                CREATE CHECK negative AS FROM moves WHERE amount < 0;""");
+
+        assertThat(madeStale(correct("night-2-b", "night-2", 2))).isEmpty();
+        assertThat(madeStale(office.publish(
+                        "night-2-c", NIGHT, "variables", variables(2, 1500), "replaces", key("night-2-b"))))
+                .containsExactly(key("rebate"));
+    }
+
+    @Test
+    void anExactKeyReadsAReplacedRunOnlyIfThatIsAskedFor() throws IOException {
+        nights(1);
+        correct("night-1-b", "night-1", 1);
+        String copy = "CREATE TABLE $own_copy AS FROM 'published/$own-night-1/$own_balance/*.parquet'";
+
+        assertThat(office.refusal("copy", copy)).contains(key("night-1-b"), "--read-replaced");
+        office.run("copy", copy, "--read-replaced").expect(0);
+        assertThat(table(office.status(key("copy")).orElseThrow(), office.own("$own_copy")))
+                .containsExactly("1,100.00");
     }
 
     @Test

@@ -94,6 +94,7 @@ final class SmallCluster implements AutoCloseable {
                         null,
                         null,
                         null,
+                        null,
                         null),
                 _ -> {});
     }

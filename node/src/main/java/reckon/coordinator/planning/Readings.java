@@ -8,17 +8,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import reckon.input.pin.Pins;
+import reckon.input.published.FilterLimits;
 import reckon.ledger.PublishedRuns;
-import reckon.plan.Column;
+import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Provenance;
 import reckon.plan.PublishedPath;
 import reckon.plan.Reading;
 import reckon.plan.Rel;
-import reckon.plan.Source;
 import reckon.plan.TableOutline;
 import reckon.plan.index.Claims;
 import reckon.planner.driver.ScanFilters;
@@ -33,18 +31,13 @@ public final class Readings {
         if (Planning.publishedPaths(pipeline.sources()).isEmpty()) {
             return Provenance.of(readings);
         }
-        ScanFilters filters = new ScanFilters(pipeline);
+        // No source's size may decide what is recorded, since a correction changes that.
+        ScanFilters filters = ScanFilters.whateverTheSizes(pipeline);
         tablesBySource(pipeline).forEach((index, tables) -> {
-            Source source = pipeline.sources().get(index);
-            for (String path : Planning.publishedPaths(List.of(source))) {
-                readings.add(Reading.of(
-                        path,
-                        tables,
-                        filters.of(index).reads().stream()
-                                .map(Column::name)
-                                .sorted()
-                                .toList(),
-                        pinnedUnder(published.pathOf(path), source, published)));
+            for (String path :
+                    Planning.publishedPaths(List.of(pipeline.sources().get(index)))) {
+                FilterLimits limits = new FilterLimits(schemasUnder(published.pathOf(path), published));
+                readings.add(Reading.of(path, tables, limits.of(filters.of(index))));
             }
         });
         return Provenance.of(Lists.distinct(readings));
@@ -76,13 +69,15 @@ public final class Readings {
         rel.inputs().forEach(input -> collect(input, sourcesByStep, sources));
     }
 
-    private static List<TableOutline> pinnedUnder(PublishedPath path, Source source, PublishedRuns published) {
-        return IntStream.range(0, source.files().size())
-                .mapToObj(new Pins(source)::runOf)
-                .distinct()
-                .flatMap(key -> key.flatMap(published::find).stream())
+    /** Replaced runs count too, since an exact key may read one. */
+    private static List<String> schemasUnder(PublishedPath path, PublishedRuns published) {
+        List<Run> shown =
+                published.matching(List.of("ever shown", path.text()), (now, run) -> now.wouldShow(run, path));
+        return shown.stream()
                 .flatMap(run -> run.profile().contents().stream())
-                .filter(table -> table.rows() > 0 && path.mayMatchTable(table.table()))
+                .filter(table -> path.mayMatchTable(table.table()))
+                .map(TableOutline::schema)
+                .distinct()
                 .toList();
     }
 }

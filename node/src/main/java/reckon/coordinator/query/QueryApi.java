@@ -84,14 +84,15 @@ public record QueryApi(
         Admission ofThisTerm = admission.get();
         QueryRequest query = request.bodyAs(QueryRequest.class);
         Caller caller = request.caller();
-        // It bills nothing, so it may see stale tables as they are published.
+        // It bills nothing, so it may see stale tables and replaced runs as they are published.
         ObjectNode fields = ApiJson.MAPPER
                 .<ObjectNode>valueToTree(query)
                 .put("file", FILE)
                 .put("sql", Query.asPipeline(FILE, query.sql()))
                 .put("input", Objects.requireNonNullElse(query.input(), PipelineRequest.NO_INPUT))
                 .put("dry_run", true)
-                .put("allow_stale", true);
+                .put("allow_stale", true)
+                .put("read_replaced", true);
         PipelineRequest pipeline =
                 new Border(majority).pass(ApiJson.MAPPER.convertValue(fields, PipelineRequest.class), caller);
         caller.requireRightTo(Priority.parse(pipeline.priority()));

@@ -1,5 +1,6 @@
 package reckon.plan.index;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,13 +35,23 @@ public record IndexHistory(
     /** @param run its key */
     public record Held(String run, Claims claims) {}
 
-    /** What a request's {@code --allow-duplicates}, {@code --again}, {@code --drop-keys} and {@code --allow-stale} let it do. */
-    public record Waivers(boolean allowDuplicates, boolean again, Boolean dropKeys, Boolean allowStale) {
+    /** What the options of a request that have these names let it do. */
+    public record Waivers(
+            boolean allowDuplicates,
+            boolean again,
+            Boolean dropKeys,
+            Boolean allowStale,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) Boolean readReplaced) {
         public static final Waivers NONE = new Waivers(false, false);
 
         public Waivers {
             dropKeys = Objects.requireNonNullElse(dropKeys, false);
             allowStale = Objects.requireNonNullElse(allowStale, false);
+            readReplaced = Objects.requireNonNullElse(readReplaced, false);
+        }
+
+        public Waivers(boolean allowDuplicates, boolean again, boolean dropKeys, boolean allowStale) {
+            this(allowDuplicates, again, dropKeys, allowStale, false);
         }
 
         public Waivers(boolean allowDuplicates, boolean again) {

@@ -1,0 +1,109 @@
+package reckon.ledger;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Limit;
+import reckon.plan.Lists;
+import reckon.plan.Reading;
+
+/**
+ * The order of the nights of a carried table, which their filters declare: a night that reads its own table {@code WHERE
+ * night < 2} comes before one that reads it {@code WHERE night < 3}, whichever was published first.
+ */
+final class LateNights {
+    /** @param fixed the equalities that the night's own table passes, such as its region's */
+    private record Series(String path, List<Limit> fixed, String column, boolean text) {}
+
+    private record Night(Run run, Reading reading, Series series, Limit end) {
+        boolean comesBefore(Night other) {
+            return series.equals(other.series) && end.compareWith(other.end) < 0;
+        }
+    }
+
+    private final PublishedRuns runs;
+    private final Lineage lineage;
+
+    /** Those that were published after a later one, and their corrections. */
+    private final Map<Series, List<Night>> late = new HashMap<>();
+
+    LateNights(PublishedRuns runs, Lineage lineage) {
+        this.runs = runs;
+        this.lineage = lineage;
+        Map<Series, Night> last = new HashMap<>();
+        List<Run> filtering = runs.matching(
+                "filters with an end",
+                (_, run) -> Lineage.provenanceOf(run).readings().stream()
+                        .anyMatch(reading -> limitsOf(reading).anyMatch(Limit::isAnEnd)));
+        List<String> lateKeys = new ArrayList<>();
+        for (Run run : filtering.stream().sorted(PublishedRuns.IN_TURNS).toList()) {
+            Run place = Lineage.placeOf(run, runs);
+            for (Night night : nightsOf(run)) {
+                Night latest = last.merge(night.series, night, (one, other) -> one.comesBefore(other) ? other : one);
+                if (place.equals(run) ? night.comesBefore(latest) : lateKeys.contains(place.key())) {
+                    late.computeIfAbsent(night.series, _ -> new ArrayList<>()).add(night);
+                    lateKeys.add(run.key());
+                }
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return late.isEmpty();
+    }
+
+    /** The turn of the last earlier night that a run would have read by this path, had that not come too late; or 0. */
+    long missedBy(Run run, Reading reading, long seen) {
+        return (late.isEmpty() ? Stream.<Night>of() : nightsOf(run, reading))
+                .flatMap(own -> late.getOrDefault(own.series, List.of()).stream()
+                        .filter(other -> other.comesBefore(own)
+                                && Lineage.turnOf(Lineage.placeOf(other.run, runs)) > seen
+                                && lineage.wouldRead(reading, other.run)
+                                && !lineage.wouldRead(other.reading, run)))
+                .mapToLong(other -> Lineage.turnOf(other.run))
+                .max()
+                .orElse(0);
+    }
+
+    boolean comesBefore(Run one, Run other) {
+        return nightsOf(one).stream().anyMatch(own -> nightsOf(other).stream().anyMatch(own::comesBefore));
+    }
+
+    private List<Night> nightsOf(Run run) {
+        return Lineage.provenanceOf(run).readings().stream()
+                .flatMap(reading -> nightsOf(run, reading))
+                .toList();
+    }
+
+    private Stream<Night> nightsOf(Run run, Reading reading) {
+        List<String> carried = Lists.filter(run.profile().tables(), table -> lineage.shows(reading, run, table));
+        if (carried.isEmpty()) {
+            return Stream.of();
+        }
+        List<Limit> fixed = limitsOf(reading)
+                .filter(limit -> limit.comparison() == Comparison.EQUAL
+                        && carried.stream()
+                                .allMatch(table -> Lineage.outlineOf(run, table)
+                                        .filter(own -> own.rows() > 0 && limit.mayPass(own))
+                                        .isPresent()))
+                .distinct()
+                .toList();
+        List<Limit> ends = limitsOf(reading)
+                .filter(limit -> limit.isAnEnd() && !fixed.contains(limit))
+                .toList();
+        return Lists.grouped(ends, limit -> List.of(limit.column(), limit.text())).stream()
+                .map(own -> own.stream().max(Limit::compareWith))
+                .flatMap(Optional::stream)
+                .map(end -> new Night(run, reading, new Series(reading.path(), fixed, end.column(), end.text()), end));
+    }
+
+    private static Stream<Limit> limitsOf(Reading reading) {
+        return Objects.<List<List<Limit>>>requireNonNullElse(reading.filter(), List.of()).stream()
+                .flatMap(List::stream);
+    }
+}
