@@ -74,7 +74,7 @@ class StoriesTest {
             omission(SURVEY_STAMP, Change.CORRECT_SMALL),
             omission("Checksums.place", Change.ROOT_WITH_OLD_LIST, VERIFIED_STAMP, "Verified.place"),
             omission("Verified.place", Change.ROOT_WITH_OLD_LIST, VERIFIED_STAMP, "Checksums.place"),
-            omission("Verified.path", Change.CHECKSUM_OF_ANOTHER, VERIFIED_STAMP),
+            omission("Verified.path", Change.CHECKSUM_OF_ANOTHER, VERIFIED_STAMP, "Verified.fingerprint"),
             omission(VERIFIED_STAMP, Change.STALE_CHECKSUM),
             omission("Verified.checksum", Change.WRONG_CHECKSUM),
             new Omission("SourceVersion.pinning", Change.CORRECT, Set.of(), true),
@@ -84,6 +84,8 @@ class StoriesTest {
     private static final Set<String> REDUNDANT = Set.of(
             // It is taken out before a name is made.
             "StableScan.late",
+            // It matters only if a file changes during admission, and has a test of its own.
+            "Verified.fingerprint",
             // Nothing looks it up.
             "PilesOf.entry",
             // Each format has its own class of dialect.
@@ -125,12 +127,17 @@ class StoriesTest {
 
     @Test
     void soItDoesFromABucketWhoseScansFetchEarly(@TempDir Path folder) throws IOException {
+        tellInABucket(BucketStory.class, folder);
+    }
+
+    /** Starts a program for each seed, and gives it the seed, a folder and a bucket. */
+    static void tellInABucket(Class<?> program, Path folder) throws IOException {
         LocalS3 store = LocalS3.shared();
         for (long seed : seeds()) {
             List<String> command = new ArrayList<>(store.wrapper());
             command.add(Path.of(System.getProperty("java.home"), "bin/java").toString());
             command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-            command.addAll(List.of("-ea", "-cp", System.getProperty("java.class.path"), BucketStory.class.getName()));
+            command.addAll(List.of("-ea", "-cp", System.getProperty("java.class.path"), program.getName()));
             command.addAll(List.of(
                     Long.toString(seed),
                     folder.resolve("story-" + seed).toString(),
@@ -139,7 +146,7 @@ class StoriesTest {
         }
     }
 
-    private static long[] seeds() {
+    static long[] seeds() {
         long first = Long.getLong("stories.first", 0);
         return LongStream.range(first, first + Integer.getInteger("stories.seeds", 1))
                 .toArray();

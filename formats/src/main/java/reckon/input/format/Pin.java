@@ -57,20 +57,9 @@ public record Pin(
                         .orElseGet(this::entry);
     }
 
-    /** Bytes decide where the fingerprint covers them all. Of a larger file, any other time may mean other bytes. */
+    /** Throws {@link Failures.Changed} unless the open file is the pinned version. */
     public void requireVersion(OpenFile open, Fingerprint fingerprint) {
-        if (file.fingerprint().isEmpty()) {
-            // A published file, which is held to its manifest's checksums instead.
-            return;
-        }
-        if (!fingerprint.text().equals(file.fingerprint())) {
-            throw new Failures.Changed("its content is different");
-        }
-        if (file.bytes() > Fingerprint.WHOLE_BYTES
-                && !times.isEmpty()
-                && !times.contains(clamped(open.modifiedMillis()))) {
-            throw new Failures.Changed("it is now dated " + Instant.ofEpochMilli(open.modifiedMillis()));
-        }
+        new PinnedVersion(file.bytes(), file.fingerprint(), times, format.isColumnar()).require(open, fingerprint);
     }
 
     /**

@@ -49,6 +49,11 @@ public final class Copies {
         }
     }
 
+    /** Gives by path the starts with these lengths, of the pinned versions. */
+    private interface Reader {
+        Map<String, List<Start>> startsOf(Map<PinnedFile, List<Long>> lengths);
+    }
+
     private Copies() {}
 
     static boolean isPacked(String path) {
@@ -89,8 +94,12 @@ public final class Copies {
             Format format,
             boolean toldApart,
             Predicate<PinnedFile> counts,
-            InputFiles input) {
+            InputFiles inputFiles) {
         List<AgreedFile> files = all.stream().filter(AgreedFile::hasRows).toList();
+        Map<String, List<Long>> times = HashMap.newHashMap(files.size());
+        files.forEach(file -> times.put(file.file().path(), file.times()));
+        Reader input = lengths -> inputFiles.startsOf(
+                lengths, file -> PinnedCopies.versionOf(file, Objects.requireNonNull(times.get(file.path())), format));
         Map<String, String> folders = new HashMap<>();
         Function<PinnedFile, String> pathOf = file -> {
             int name = file.path().lastIndexOf('/') + 1;
@@ -112,7 +121,7 @@ public final class Copies {
             List<AgreedFile> files,
             Function<PinnedFile, Map<String, String>> keysOf,
             Predicate<PinnedFile> counts,
-            InputFiles input) {
+            Reader input) {
         List<List<PinnedFile>> groups = Lists.grouped(
                         Lists.filter(files, file -> file.origin().glimpse() != 0),
                         file -> List.of(file.origin().glimpse(), keysOf.apply(file.file())))
@@ -141,7 +150,7 @@ public final class Copies {
                                         : " The same holds for " + more + ".")));
     }
 
-    private static List<List<PinnedFile>> withEqualStarts(List<List<PinnedFile>> groups, long bytes, InputFiles input) {
+    private static List<List<PinnedFile>> withEqualStarts(List<List<PinnedFile>> groups, long bytes, Reader input) {
         Map<String, List<Start>> starts = input.startsOf(
                 groups.stream().flatMap(List::stream).collect(Collectors.toMap(file -> file, _ -> List.of(bytes))));
         return groups.stream()
@@ -164,9 +173,10 @@ public final class Copies {
             Function<PinnedFile, String> pathOf,
             Format format,
             Predicate<PinnedFile> counts,
-            InputFiles input) {
-        List<Pair> pairs = Stream.concat(
-                        CopyNames.among(Lists.map(files, AgreedFile::file), pathOf).stream(), hardLinks(files, pathOf))
+            Reader input) {
+        List<Pair> named = CopyNames.among(
+                Lists.map(files, AgreedFile::file), pathOf, family -> thatBeginAlike(family, format, input));
+        List<Pair> pairs = Stream.concat(named.stream(), hardLinks(files, pathOf))
                 .filter(pair -> hasKeysOf(pathOf.apply(pair.original()), pathOf.apply(pair.copy()))
                         || hasKeysOf(pathOf.apply(pair.copy()), pathOf.apply(pair.original())))
                 .filter(pair -> format.isText()
@@ -199,6 +209,23 @@ public final class Copies {
         FaultyFiles.refuse(List.copyOf(faults.values()));
     }
 
+    /** The groups of two files or more that agree as far as the shortest of the family goes. Only there can one be a copy of another. */
+    private static List<List<PinnedFile>> thatBeginAlike(List<PinnedFile> family, Format format, Reader input) {
+        if (!format.isText()) {
+            return withEqualStarts(groupsOf(family, PinnedFile::bytes).toList(), Long.MAX_VALUE, input);
+        }
+        long shortest = input
+                .startsOf(family.stream().collect(Collectors.toMap(file -> file, _ -> List.of(START_BYTES))))
+                .values()
+                .stream()
+                .mapToLong(starts -> starts.getFirst().bytes())
+                .reduce(START_BYTES, Math::min);
+        Map<String, List<Start>> starts =
+                input.startsOf(family.stream().collect(Collectors.toMap(file -> file, _ -> List.of(shortest))));
+        return groupsOf(family, file -> Objects.requireNonNull(starts.get(file.path())).getFirst().digest())
+                .toList();
+    }
+
     private static Stream<Pair> hardLinks(List<AgreedFile> files, Function<PinnedFile, String> pathOf) {
         Map<List<Object>, PinnedFile> first = new HashMap<>();
         List<Pair> pairs = new ArrayList<>();
@@ -213,7 +240,7 @@ public final class Copies {
     }
 
     /** Those that agree as far as the shorter start goes. Only reading shows how long a packed file is. */
-    private static List<Pair> alike(List<Starts> found, InputFiles input) {
+    private static List<Pair> alike(List<Starts> found, Reader input) {
         Map<Pair, Long> shorter = new LinkedHashMap<>();
         for (Starts starts : Lists.filter(found, each -> !each.haveOneLength())) {
             shorter.put(
@@ -227,7 +254,7 @@ public final class Copies {
                 .toList();
     }
 
-    private static List<Starts> startsOf(List<Pair> pairs, Function<Pair, Long> bytes, InputFiles input) {
+    private static List<Starts> startsOf(List<Pair> pairs, Function<Pair, Long> bytes, Reader input) {
         Map<PinnedFile, List<Long>> starts = new HashMap<>();
         for (Pair pair : pairs) {
             for (PinnedFile file : List.of(pair.original(), pair.copy())) {

@@ -1,5 +1,7 @@
 package reckon.input.delivery;
 
+import reckon.plan.ReckonException;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,10 +24,11 @@ final class CopyNames {
     private static final Pattern MARK = Pattern.compile(
             "(?i)(?<=^|/)copy of |( ?\\(\\d+\\)|[- _]+(copy|kopie|copie)( \\d+)?| \\([^/)]*\\bcopy\\b[^/)]*\\))+(?=[./]|$)");
 
-    private static final int MOST_ADDED_WORDS = 8;
+    /** Of so many files that differ only in their marks, each is simply compared with each. */
+    private static final int SMALL_FAMILY = 16;
 
-    /** Of the files that differ only in their marks, each is compared with so many that are most like it. */
-    private static final int MOST_NEIGHBOURS = 16;
+    /** The same for those that also begin alike. The comparisons grow with the square, so more are refused. */
+    private static final int MOST_ALIKE = 256;
 
     record Pair(PinnedFile original, PinnedFile copy) {}
 
@@ -37,8 +40,15 @@ final class CopyNames {
 
     private CopyNames() {}
 
-    /** Those that differ only in marks, and those of which one has the other's words and some more in one place. */
-    static List<Pair> among(List<PinnedFile> files, Function<PinnedFile, String> pathOf) {
+    /**
+     * Those that differ only in marks, and those of which one has the other's words and some more in one place.
+     *
+     * @param split gives the groups of a large family within which one file may be a copy of another
+     */
+    static List<Pair> among(
+            List<PinnedFile> files,
+            Function<PinnedFile, String> pathOf,
+            Function<List<PinnedFile>, List<List<PinnedFile>>> split) {
         Map<String, List<PinnedFile>> byWords = HashMap.newHashMap(files.size());
         Map<String, List<PinnedFile>> byUnmarkedWords = LinkedHashMap.newLinkedHashMap(files.size());
         BitSet lengths = new BitSet();
@@ -57,27 +67,34 @@ final class CopyNames {
         Set<Pair> pairs = new LinkedHashSet<>();
         for (PinnedFile file : lengths.cardinality() > 1 ? files : List.<PinnedFile>of()) {
             List<String> words = wordsOf(pathOf.apply(file));
-            for (int added = 1; added <= Math.min(MOST_ADDED_WORDS, words.size()); added++) {
+            for (int added = 1; added <= words.size(); added++) {
                 for (int at = 0; lengths.get(words.size() - added) && at + added <= words.size(); at++) {
                     String rest =
                             String.join(" ", Lists.join(words.subList(0, at), words.subList(at + added, words.size())));
-                    byWords.getOrDefault(rest, List.of()).stream()
-                            .limit(MOST_NEIGHBOURS)
+                    byWords.getOrDefault(rest, List.of())
                             .forEach(original -> pairs.add(new Pair(original, file)));
                 }
             }
         }
         byUnmarkedWords.values().stream()
                 .filter(family -> family.size() > 1)
-                .forEach(family -> addNeighbours(family, pairs));
+                .flatMap(family -> family.size() <= SMALL_FAMILY ? Stream.of(family) : split.apply(family).stream())
+                .forEach(family -> addPairs(new ArrayList<>(family), pairs));
         return List.copyOf(pairs);
     }
 
-    private static void addNeighbours(List<PinnedFile> family, Set<Pair> pairs) {
+    private static void addPairs(List<PinnedFile> family, Set<Pair> pairs) {
+        if (family.size() > MOST_ALIKE) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    ("%d files, such as %s and %s, are named as copies of one another and begin alike. No more than %d can be"
+                                    + " compared. Remove the copies, or give the files names of their own.")
+                            .formatted(family.size(), family.getFirst().path(), family.getLast().path(), MOST_ALIKE));
+        }
         family.sort(Comparator.comparingLong(PinnedFile::bytes).thenComparing(PinnedFile::fingerprint));
         for (int i = 0; i < family.size(); i++) {
             PinnedFile one = family.get(i);
-            for (PinnedFile other : family.subList(Math.max(0, i - MOST_NEIGHBOURS), i)) {
+            for (PinnedFile other : family.subList(0, i)) {
                 pairs.add(other.path().length() <= one.path().length() ? new Pair(other, one) : new Pair(one, other));
             }
         }

@@ -3,6 +3,9 @@ package reckon.input.delivery;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import reckon.input.site.InputSite.SurveyRequest;
+import reckon.plan.FileRead;
+import java.util.Set;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -95,7 +98,45 @@ public final class Delivery {
                 .forEach(path -> faults.add(path + " is not in the list"));
 
         refuse(faults);
-        refuse(comparison.compare(pinned, found));
+        refuse(comparison.compare(sources, pinned, found));
+        comparison.requireNoneReplaced();
+    }
+
+    /** After the last check of admission. A checkpoint has the rows of the files that were listed, whichever the checks have read. */
+    public void requireUntouched(List<Source> sources) {
+        for (Source source : sources) {
+            new ListedStamps(files, source).touched().ifPresent(path -> {
+                throw InputFiles.changed(path);
+            });
+        }
+    }
+
+    /** Before the commit. If large files were touched between their checksums and their scans, the checksums are taken again. */
+    public void requireReadAsListed(List<Source> sources, InputRecord record) {
+        Map<String, List<FileRead>> reads = new HashMap<>();
+        record.files().forEach(file -> reads.put(file.path(), file.reads()));
+        for (Source source : sources) {
+            ListedStamps stamps = new ListedStamps(files, source);
+            if (stamps.wereReadAsListed(reads) || stamps.touched().isEmpty()) {
+                continue;
+            }
+            Set<String> large = stamps.paths();
+            files.shared().survey(new SurveyRequest(files.root(), source.spec()).keptTo(large)).files().stream()
+                    .filter(file -> !file.origin().checksum().isEmpty())
+                    .forEach(file -> checksums.putIfAbsent(file.path(), file.origin().checksum()));
+            List<InputRecord.File> listed = Lists.filter(
+                    record.files(),
+                    file -> large.contains(file.path()) && checksums.containsKey(file.path()) && !file.reads().isEmpty());
+            new TreeMap<>(files.digestsAsRead(
+                            listed,
+                            path -> ExpectedFile.algorithmOf(Objects.requireNonNull(checksums.get(path))),
+                            List.of(source)))
+                    .forEach((path, copy) -> {
+                        if (!copy.checksum().equals(checksums.get(path))) {
+                            throw InputFiles.changed(path);
+                        }
+                    });
+        }
     }
 
     /**
@@ -110,7 +151,7 @@ public final class Delivery {
         pinned.forEach((path, file) -> found.put(path, file.bytes()));
         expected.keySet().retainAll(pinned.keySet());
         checksums.keySet().retainAll(pinned.keySet());
-        return Lists.join(shortcomings(), checksums.isEmpty() ? List.of() : comparison.compare(pinned, found));
+        return Lists.join(shortcomings(), checksums.isEmpty() ? List.of() : comparison.compare(sources, pinned, found));
     }
 
     /** @param beside as for {@link #requireAsListed} */

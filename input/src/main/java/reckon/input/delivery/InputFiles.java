@@ -2,6 +2,9 @@ package reckon.input.delivery;
 
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
 
+import reckon.plan.Scanned;
+import reckon.plan.Json;
+import reckon.input.format.PinnedVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -231,15 +234,81 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         return stamps.contains(FileRead.NO_STAMP) || (stamps.size() > 1 && !checkedWhole);
     }
 
-    /** By path, the starts with these lengths. */
-    Map<String, List<Unpacked.Start>> startsOf(Map<PinnedFile, List<Long>> starts) {
+    /**
+     * The record, with a hash of all bytes of each large file of a folder that a checkpoint has stood in for. The plan that stored
+     * the checkpoint may have left that to another scan, which this plan lacks.
+     */
+    public InputRecord completed(InputRecord record, List<Source> sources, List<Scanned> scans) {
+        Set<String> restored = scans.stream()
+                .filter(scan -> scan.fetchedBytes() == 0)
+                .flatMap(scan -> scan.reads().stream())
+                .map(FileRead::path)
+                .collect(Collectors.toSet());
+        List<InputRecord.File> partial = Lists.filter(
+                record.files(),
+                file -> restored.contains(file.path())
+                        && file.bytes() > Fingerprint.WHOLE_BYTES
+                        && isInAFolder(file.path())
+                        && !ReadHash.coverAll(file.reads(), file.bytes()));
+        if (partial.isEmpty()) {
+            return record;
+        }
+        Map<String, Found> found = digestsAsRead(partial, _ -> Inspection.Digest.VOUCHER, sources);
+        return record.and(new InputRecord(root, Lists.map(partial, file -> {
+            String whole = Objects.requireNonNull(found.get(file.path())).checksum();
+            return new InputRecord.File(
+                    file.path(), file.bytes(), file.fingerprint(), List.of(Json.TEXT.readValue(whole, FileRead.class)));
+        })));
+    }
+
+    /** By path, each of a copy that is as pinned and has all that the run has read of it. It fails if there is none. */
+    Map<String, Found> digestsAsRead(
+            List<InputRecord.File> files, Function<String, String> algorithmOf, List<Source> sources) {
+        Map<String, PinnedVersion> versions = PinnedCopies.versionsOf(sources);
+        List<Wanted> wanted = Lists.map(
+                files,
+                file -> new Wanted(
+                        file.path(),
+                        file.reads(),
+                        "",
+                        List.of(),
+                        false,
+                        new Inspection.Digest(algorithmOf.apply(file.path()), file.bytes()),
+                        versions.get(file.path())));
+        Map<String, Found> found = readInTurn(wanted, InputRecord.pinnedFiles(sources), Map.of());
+        requireAnswers(wanted, found);
+        for (Wanted file : wanted) {
+            Found copy = Objects.requireNonNull(found.get(file.path()));
+            if (!copy.asRead() || copy.checksum().isEmpty()) {
+                throw changed(file.path());
+            }
+        }
+        return found;
+    }
+
+    static ReckonException changed(String path) {
+        return new ReckonException(
+                ReckonException.Kind.DATA,
+                path + " has changed since the run began. Repeat the command when the input is complete.");
+    }
+
+    /** By path, the starts with these lengths, of the pinned versions. */
+    Map<String, List<Unpacked.Start>> startsOf(
+            Map<PinnedFile, List<Long>> starts, Function<PinnedFile, PinnedVersion> versionOf) {
         SortedMap<String, PinnedFile> pinned = new TreeMap<>();
         starts.keySet().forEach(file -> pinned.put(file.path(), file));
         List<Wanted> wanted = pinned.values().stream()
-                .map(file -> new Wanted(file.path(), List.of(), "", Objects.requireNonNull(starts.get(file))))
+                .map(file -> new Wanted(file.path(), List.of(), "", Objects.requireNonNull(starts.get(file)), false, null, versionOf.apply(file)))
                 .toList();
         Map<String, Found> found = readInTurn(wanted, pinned, Map.of());
         requireAnswers(wanted, found);
+        found.values().stream()
+                .filter(Found::isOtherVersion)
+                .map(Found::path)
+                .min(String::compareTo)
+                .ifPresent(path -> {
+                    throw changed(path);
+                });
         return found.values().stream().collect(Collectors.toMap(Found::path, Found::starts));
     }
 

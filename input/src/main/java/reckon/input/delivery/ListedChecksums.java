@@ -1,5 +1,6 @@
 package reckon.input.delivery;
 
+import reckon.input.format.PinnedVersion;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,12 +19,13 @@ import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 
-/** Compares every copy of some files with the checksums that their sender gave. Pinning then holds a run to those versions. */
+/** Compares every pinned copy of some files with the checksums that their sender gave. */
 final class ListedChecksums {
     private final InputFiles files;
     private final SortedMap<String, String> listed;
     private final Map<String, PinnedFile> pinned = new HashMap<>();
     private final Map<String, Set<String>> answered = new HashMap<>();
+    private final SortedSet<String> replaced = new TreeSet<>();
 
     /** @param listed by path */
     ListedChecksums(InputFiles files, SortedMap<String, String> listed) {
@@ -32,7 +34,7 @@ final class ListedChecksums {
     }
 
     /** Has the files read whole, and says which copies differ. */
-    List<String> compare(Map<String, PinnedFile> ofSources, Map<String, Long> sizes) {
+    List<String> compare(List<Source> sources, Map<String, PinnedFile> ofSources, Map<String, Long> sizes) {
         pinned.putAll(ofSources);
         if (listed.isEmpty()) {
             return List.of();
@@ -44,6 +46,7 @@ final class ListedChecksums {
                 answered.put(path, new HashSet<>());
             }
         });
+        Map<String, PinnedVersion> versions = PinnedCopies.versionsOf(sources);
         List<Wanted> wanted = listed.entrySet().stream()
                 .filter(file -> !answered.containsKey(file.getKey()))
                 .map(file -> new Wanted(
@@ -53,7 +56,8 @@ final class ListedChecksums {
                         List.of(),
                         false,
                         new Inspection.Digest(
-                                ExpectedFile.algorithmOf(file.getValue()), sizes.getOrDefault(file.getKey(), 0L))))
+                                ExpectedFile.algorithmOf(file.getValue()), sizes.getOrDefault(file.getKey(), 0L)),
+ versions.get(file.getKey())))
                 .toList();
         SortedSet<String> faults = new TreeSet<>();
         files.askEach(
@@ -69,6 +73,13 @@ final class ListedChecksums {
             }
         }
         return List.copyOf(faults);
+    }
+
+    /** After {@link #compare}, which has no verdict on a file that is no longer the pinned one. */
+    void requireNoneReplaced() {
+        if (!replaced.isEmpty()) {
+            throw InputFiles.changed(replaced.first());
+        }
     }
 
     /** A machine that fell silent before it gave a file's checksum holds no copy of it for this run. */
@@ -93,7 +104,9 @@ final class ListedChecksums {
 
     private void judge(String machine, Found copy, Set<String> faults, VerifiedChecksums verified) {
         answered.computeIfAbsent(copy.path(), _ -> new HashSet<>()).add(machine);
-        if (copy.checksum().equals(listed.get(copy.path()))) {
+        if (copy.isOtherVersion()) {
+            replaced.add(copy.path());
+        } else if (copy.checksum().equals(listed.get(copy.path()))) {
             verified.confirm(copy.path(), copy.version());
         } else {
             faults.add("%s%s has the checksum %s instead of %s"

@@ -1,5 +1,9 @@
 package reckon.input.delivery;
 
+import reckon.plan.Format;
+import reckon.plan.Lists;
+import reckon.input.format.Pin;
+import reckon.input.format.PinnedVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,25 @@ public final class PinnedCopies {
             times.put(source.files().get(file).path(), pins.timesOf(file).getFirst());
         }
         return times;
+    }
+
+    /** By path. Tables of earlier runs are no part of the input. */
+    static Map<String, PinnedVersion> versionsOf(List<Source> sources) {
+        Map<String, PinnedVersion> versions = new HashMap<>();
+        for (Source source : Lists.filter(sources, any -> !any.spec().published())) {
+            Pins pins = new Pins(source);
+            for (int index = 0; index < source.files().size(); index++) {
+                PinnedFile file = source.files().get(index);
+                versions.put(
+                        file.path(),
+                        versionOf(file, pins.timesOf(index), source.spec().format()));
+            }
+        }
+        return versions;
+    }
+
+    static PinnedVersion versionOf(PinnedFile file, List<Long> times, Format format) {
+        return new PinnedVersion(file.bytes(), file.fingerprint(), Lists.map(times, Pin::clamped), format.isColumnar());
     }
 
     /** By path, when the copies of each file were written. A small file has none, since its fingerprint says all. */

@@ -25,7 +25,8 @@ public final class VerifiedChecksums {
     /** The group. */
     record Checksums(String place) {}
 
-    record Verified(String place, String path, String stamp, String checksum) {}
+    /** A folder's stamp is that of the file as it is now, so the pinned fingerprint is part of the name too. */
+    record Verified(String place, String path, String fingerprint, String stamp, String checksum) {}
 
     private record Asked(PinnedFile file, String stamp, String checksum) {}
 
@@ -100,6 +101,6 @@ public final class VerifiedChecksums {
 
     private Name nameOf(Asked asked) {
         String path = asked.file().path();
-        return shelf.name(new Verified(mounts.placeOf(path), path, asked.stamp(), asked.checksum()));
+        return shelf.name(new Verified(mounts.placeOf(path), path, asked.file().fingerprint(), asked.stamp(), asked.checksum()));
     }
 }

@@ -73,8 +73,7 @@ public final class Pins {
                 : "";
         long stamps = files.stream()
                 .filter(file -> file.file().bytes() > Fingerprint.WHOLE_BYTES)
-                .mapToLong(file ->
-                        file.origin().stamp() * (Origin.hashOf(file.file().path()) | 1))
+                .mapToLong(file -> shareOfStamps(file.file().path(), file.origin().stamp()))
                 .sum();
         // Where only some files lie in such folders, a column that one lacks is its folder's key rather than NULL.
         boolean fillsGaps = options.unionByName()
@@ -87,6 +86,11 @@ public final class Pins {
                 hive || fillsGaps,
                 options.unionByName(),
                 new Pinning.Copies(older, Long.toHexString(stamps)));
+    }
+
+    /** What a large file adds to {@link #stampsOf}. */
+    public static long shareOfStamps(String path, long stamp) {
+        return stamp * (Origin.hashOf(path) | 1);
     }
 
     private static String olderCopies(AgreedFile file) {

@@ -1,5 +1,7 @@
 package reckon.input.site;
 
+import reckon.input.format.PinnedVersion;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,6 +45,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
      * @param starts the lengths of those of its starts, unpacked, of which digests are wanted
      * @param mayGrow whether to look for its writer
      * @param digest if one is wanted
+     * @param pinned the only version that may be read, if the run has pinned the file
      */
     public record Wanted(
             String path,
@@ -50,7 +53,18 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             String version,
             List<Long> starts,
             boolean mayGrow,
-            @Nullable Digest digest) {
+            @Nullable Digest digest,
+            @Nullable PinnedVersion pinned) {
+        public Wanted(
+                String path,
+                List<FileRead> reads,
+                String version,
+                List<Long> starts,
+                boolean mayGrow,
+                @Nullable Digest digest) {
+            this(path, reads, version, starts, mayGrow, digest, null);
+        }
+
         public Wanted(String path, List<FileRead> reads, String version, List<Long> starts) {
             this(path, reads, version, starts, false, null);
         }
@@ -73,6 +87,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
      * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
      * @param unread what the former ETag says of all other bytes
      * @param checksum empty unless a digest was wanted
+     * @param isOtherVersion whether it is not the pinned one, so that nothing of it was judged
      * @param failure if there is one, the rest says nothing
      */
     public record Found(
@@ -85,6 +100,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             boolean beingWritten,
             List<Unpacked.Start> starts,
             String checksum,
+            boolean isOtherVersion,
             @Nullable Unreadable failure) {}
 
     private record Present(Store.Entry entry, Wanted wanted) {}
@@ -137,43 +153,70 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         Optional<T> result = Unreadable.unless(
                 file.path(),
                 () -> Failures.reading(file.path(), work),
-                failure -> failed.add(
-                        new Found(file.path(), 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure)));
+                failure -> failed.add(unjudged(file.path(), failure)));
         onFile.run();
         return result;
     }
 
-    private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
-        List<Unpacked.Start> starts = Lists.map(wanted.starts(), bytes -> {
-            try (OpenFile file = store.open(entry)) {
-                return Unpacked.startOf(file, bytes);
-            }
-        });
-        boolean asRead = isAsRead(store, entry, wanted);
-        return new Found(
-                entry.path(),
-                entry.bytes(),
-                entry.modifiedMillis(),
-                entry.version(),
-                asRead,
-                asRead ? unreadBytesOf(store, entry, wanted) : ETags.Verdict.UNKNOWN,
-                written.contains(entry.path()),
-                starts,
-                wanted.digest() == null ? "" : checksumOf(store, entry, wanted.digest()),
-                null);
+    /** @param failure none if it is another version than the pinned one */
+    private static Found unjudged(String path, @Nullable Unreadable failure) {
+        return new Found(path, 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure == null, failure);
     }
 
-    private static String checksumOf(Store store, Store.Entry entry, Digest digest) {
-        if (digest.algorithm().equals(Digest.VOUCHER)) {
-            return voucherOf(store, entry);
+    private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
+        try {
+            List<Unpacked.Start> starts = Lists.map(
+                    wanted.starts(), bytes -> read(store, entry, wanted, file -> Unpacked.startOf(file, bytes)));
+            String checksum = wanted.digest() == null ? "" : checksumOf(store, entry, wanted, wanted.digest());
+            boolean asRead = isAsRead(store, entry, wanted);
+            return new Found(
+                    entry.path(),
+                    entry.bytes(),
+                    entry.modifiedMillis(),
+                    entry.version(),
+                    asRead,
+                    asRead ? unreadBytesOf(store, entry, wanted) : ETags.Verdict.UNKNOWN,
+                    written.contains(entry.path()),
+                    starts,
+                    checksum,
+                    false,
+                    null);
+        } catch (Failures.Changed changed) {
+            if (wanted.pinned() == null) {
+                throw changed;
+            }
+            return unjudged(entry.path(), null);
         }
-        try (OpenFile file = store.open(entry)) {
+    }
+
+    /** A file that is not pinned, such as a marker, is read as it has just been found. */
+    private static <T> T read(Store store, Store.Entry entry, Wanted wanted, Function<OpenFile, T> reader) {
+        PinnedVersion pinned = wanted.pinned();
+        if (pinned == null) {
+            try (OpenFile file = store.open(entry)) {
+                return reader.apply(file);
+            }
+        }
+        if (entry.bytes() != pinned.bytes()
+                || !(entry.version().isEmpty() || entry.version().equals(pinned.fingerprint()))) {
+            throw new Failures.Changed("it has been replaced");
+        }
+        return pinned.read(store, entry.path(), reader);
+    }
+
+    private static String checksumOf(Store store, Store.Entry entry, Wanted wanted, Digest digest) {
+        if (digest.algorithm().equals(Digest.VOUCHER)) {
+            return wanted.pinned() == null
+                    ? voucherOf(store, entry)
+                    : read(store, entry, wanted, _ -> voucherOf(store, entry));
+        }
+        return read(store, entry, wanted, file -> {
             if (digest.algorithm().equals(Digest.FOOTER)) {
                 return Fingerprint.ofFooter(Footer.bytesOf(file)).text();
             }
             file.foresee(List.of(List.of(new ByteRange(0, file.size()))));
             return HexFormat.of().formatHex(file.digest(digest.algorithm(), 0, file.size()));
-        }
+        });
     }
 
     private static String voucherOf(Store store, Store.Entry entry) {

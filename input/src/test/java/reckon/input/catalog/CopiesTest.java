@@ -65,6 +65,7 @@ class CopiesTest extends InputFixture {
         "a (1).csv, a (2).csv",
         "n/a.csv, n/a_resend.csv",
         "n/a.csv, n/old/a.csv",
+        "n/a.csv, n/a.sync-conflict-2027-01-04-10-15-00-by-the-depot-in-kiel.csv",
         "n/a.csv, n/a (1).csv.gz",
         "k=1/a.csv, k=1/a2.csv"
     })
@@ -93,6 +94,25 @@ class CopiesTest extends InputFixture {
         write(second, "id\n1\n");
         assertFails(DATA, () -> admitted("**"), first, second, "is a copy of");
         assertThat(admitted(true, Map.of(), "**")).hasSize(2);
+    }
+
+    @Test
+    void aLongerResendIsFoundAmongManyDownloads() throws Exception {
+        for (int number = 1; number <= 40; number++) {
+            write("a (" + number + ").csv", "id\n" + (100 + number + "\n").repeat(1 + number));
+        }
+        assertThat(admitted("*.csv")).hasSize(40);
+        write("a (41).csv", "id\n" + "101\n".repeat(2) + "999\n".repeat(60));
+        assertFails(DATA, () -> admitted("*.csv"), "a (41).csv is a copy of a (1).csv");
+    }
+
+    @Test
+    void moreLikelyCopiesThanCanBeComparedAreRefused() throws Exception {
+        write("a.csv", "id\n1\n");
+        for (int number = 1; number <= 256; number++) {
+            write("a (" + number + ").csv", "id\n1\n" + number + "\n");
+        }
+        assertFails(DATA, () -> admitted("*.csv"), "257 files", "No more than 256");
     }
 
     @Test

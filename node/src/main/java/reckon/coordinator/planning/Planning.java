@@ -158,7 +158,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 new Histories(claims::history, request.waivers(), published.buildsClaims(), published.isRepeat()));
     }
 
-    /** Refuses a file that came twice, unless the pipeline takes none of its rows. */
+    /** Refuses a file that came twice, unless the pipeline takes none of its rows. It is the last check that reads files. */
     public static void refuseCopies(
             Pipeline pipeline, List<Source> read, Catalog catalog, Delivery delivery, InputFiles input) {
         try (SampleTables tables = new SampleTables(catalog::sample)) {
@@ -170,6 +170,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                         input);
             }
         }
+        delivery.requireUntouched(read);
     }
 
     private static Pipeline bind(

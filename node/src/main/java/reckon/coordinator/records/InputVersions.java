@@ -1,5 +1,6 @@
 package reckon.coordinator.records;
 
+import reckon.plan.ExpectedFile;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
@@ -110,7 +111,11 @@ public record InputVersions(Records records, InputFiles input) {
 
     /** Fails if the run has mixed versions of a file, which can take a second reading of it to tell. */
     public byte[] recordOf(ActiveRun active, List<Scanned> scans) {
-        List<Source> sources = active.plan().stages().sources();
+        return recordOf(input, active.plan().stages().sources(), active.plan().request().expect(), scans).encode();
+    }
+
+    /** The same, for these sources and this list. */
+    public static InputRecord recordOf(InputFiles input, List<Source> sources, List<ExpectedFile> list, List<Scanned> scans) {
         InputRecord record = InputRecord.of(input.root(), sources, scans);
         input.mixedIn(record, InputRecord.pinnedFiles(sources)).ifPresent(path -> {
             throw new ReckonException(
@@ -122,7 +127,8 @@ public record InputVersions(Records records, InputFiles input) {
                             : "The copies of " + path + " differ, and the run has read parts of more than one."
                                     + " Remove the wrong one, or copy the file again.");
         });
-        return record.encode();
+        new Delivery(input, list).requireReadAsListed(sources, record);
+        return input.completed(record, sources, scans);
     }
 
     /**
