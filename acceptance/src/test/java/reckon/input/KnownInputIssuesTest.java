@@ -268,21 +268,6 @@ class KnownInputIssuesTest {
                 () -> assertThatCode(() -> rows("a.parquet")).doesNotThrowAnyException());
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"in\\b.csv", " a.csv", "5 a.csv"})
-    void aListOfChecksumsMaySpellAFileInAnotherWay(String name) throws IOException {
-        write("a.csv", "id/1/");
-        write("in/b.csv", "id/2/");
-        String checksum = DigestUtils.sha256Hex(name.endsWith("a.csv") ? "id\n1\n" : "id\n2\n");
-        Files.writeString(root.resolve("SHA256SUMS"), checksum + "  " + name + "\n");
-        Throwable failure = catchThrowable(() -> rows("**/*.csv"));
-        if (failure != null) {
-            assertThat(failure).hasMessageContaining(name + " is missing");
-        }
-        ExpectedToFail.because(
-                "a name is taken letter by letter", () -> assertThat(failure).isNull());
-    }
-
     private InputStream resource(String name) {
         return Objects.requireNonNull(getClass().getResourceAsStream("/known/" + name));
     }

@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.coordinator.planning.MissingFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,8 +133,10 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             delivery.requireListedFiles();
             return;
         }
+        MissingFiles.refuse(pipeline, catalog, timeZone);
         delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
-        delivery.requireAllRead(pipeline.sources());
+        catalog.input().requireExclusionsToName(delivery);
+        delivery.requireAllRead(ReadFields.usedSources(pipeline));
         List<Source> read = ReadFields.of(pipeline);
         Planning.refuseCopies(pipeline, read, catalog, delivery, files);
         catalog.check(read);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import reckon.plan.Mounts;
+import reckon.input.store.Unreadable;
+import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,7 +84,13 @@ class FoldersTest extends InputFixture {
     void hiddenNamesAreSkippedUnlessThePathSpellsThemOut(boolean bucket) throws Exception {
         Store store = store(bucket, "ev/a.csv", "ev/_k=1/b.csv", "ev/_tmp/0/c.csv", "ev/.stage/d.csv", "ev/._a.csv");
         for (String glob : List.of(".", "ev", "ev/", "**", "ev/**", "ev/**/*.csv", "**/?.csv")) {
-            assertThat(list(store, Format.CSV, glob)).as(glob).containsExactly("ev/_k=1/b.csv", "ev/a.csv");
+            List<Unreadable> skipped = new ArrayList<>();
+            assertThat(store.list(
+                            Glob.allOf(new SourceSpec.Files(Format.CSV, List.of(glob), new TreeMap<>())), skipped::add))
+                    .extracting(Store.Entry::path)
+                    .as(glob)
+                    .containsExactly("ev/_k=1/b.csv", "ev/a.csv");
+            assertThat(skipped).extracting(Unreadable::path).as(glob).containsExactly("ev/_tmp/0/c.csv");
         }
         assertThat(list(store, Format.CSV, "ev/*")).containsExactly("ev/a.csv");
         assertThat(list(store, Format.CSV, "ev/*/*.csv")).containsExactly("ev/_k=1/b.csv");
@@ -148,6 +157,28 @@ class FoldersTest extends InputFixture {
     void aPartitionOfHudiIsRefusedUnderAnyName(boolean bucket) throws Exception {
         store(bucket, "t/.hoodie/hoodie.properties", "t/2027/01/a.parquet");
         assertFails(DATA, () -> list(storeAt("t/2027/01"), Format.PARQUET, "*.parquet"), "Hudi");
+        store(bucket, "t/.hoodie/hoodie.properties", "t/eu/de/2027/01/04/a.parquet");
+        assertFails(DATA, () -> list(storeAt("t/eu/de/2027/01/04"), Format.PARQUET, "*.parquet"), "Hudi");
+    }
+
+    @Test
+    void onlyALinkThatLeadsNowhereIsPassedOver() throws Exception {
+        Store store = store(false, "depots/kiel/a.csv");
+        Path depots = input.root.resolve("depots");
+        Files.createSymbolicLink(depots.resolve("gone"), Path.of("nowhere"));
+        Files.createSymbolicLink(depots.resolve("one"), Path.of("other"));
+        Files.createSymbolicLink(depots.resolve("other"), Path.of("one/inner"));
+        Files.createSymbolicLink(depots.resolve("odd"), Path.of("kiel/a.csv/inner"));
+        assertThat(list(store, Format.CSV, "depots/*/*.csv")).containsExactly("depots/kiel/a.csv");
+
+        // A name that is too long gives another error than that nothing is there, as a dead mount does.
+        Files.createSymbolicLink(depots.resolve("ulm"), Path.of("x".repeat(300)));
+        assertThatThrownBy(() -> list(store, Format.CSV, "depots/*/*.csv")).hasMessageContaining("depots/ulm");
+        Store without = Store.at(new Mounts(input.root.toString(), new TreeMap<>(), List.of("depots/ulm")).root(), false);
+        assertThat(list(without, Format.CSV, "depots/*/*.csv")).containsExactly("depots/kiel/a.csv");
+
+        Files.createSymbolicLink(input.root.resolve("SHA256SUMS"), Path.of("x".repeat(300)));
+        assertThatThrownBy(() -> list(without, Format.CSV, "depots/*/*.csv")).hasMessageContaining("SHA256SUMS");
     }
 
     @Test

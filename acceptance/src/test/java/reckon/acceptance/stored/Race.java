@@ -86,11 +86,11 @@ final class Race implements AutoCloseable {
     /** In a process of its own, since scans find their store by the environment. The arguments are the seed, a folder and a bucket. */
     public static void main(String[] arguments) throws IOException, SQLException {
         try (Race race = new Race(Long.parseLong(arguments[0]), Path.of(arguments[1]), arguments[2])) {
-            assertThat(race.faults()).isEmpty();
+            race.check();
         }
     }
 
-    List<String> faults() throws IOException, SQLException {
+    void check() throws IOException, SQLException {
         List<String> faults = new ArrayList<>();
         for (Change change : CHANGES) {
             for (Stored stored : Stored.values()) {
@@ -102,8 +102,8 @@ final class Race implements AutoCloseable {
                 faults.addAll(atEachStep(change, stored, listed, rows, random.nextBoolean() ? "csv" : "parquet"));
             }
         }
+        assertThat(faults).isEmpty();
         night.assertStoredWorkWasUsed();
-        return faults;
     }
 
     /** In the last night, the change comes after the last step. */
@@ -123,7 +123,7 @@ final class Race implements AutoCloseable {
         List<String> faults = new ArrayList<>();
         boolean hasChanged = true;
         for (int step = 0; hasChanged; step++) {
-            String root = place + "/night-" + nights++;
+            String root = place.replaceFirst("/?\\z", "/night-" + nights++);
             right.forEach((path, bytes) -> put(root, path, path.equals(racing) ? before : Optional.of(bytes)));
             if (listed == Listed.BESIDE) {
                 String lines = list.stream()

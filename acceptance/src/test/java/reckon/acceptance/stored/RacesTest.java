@@ -15,7 +15,7 @@ class RacesTest {
         for (long seed : StoriesTest.seeds()) {
             Path own = folder.resolve("race-" + seed);
             try (Race race = new Race(seed, own, own.resolve("input").toString())) {
-                assertThat(race.faults()).as("seed " + seed).isEmpty();
+                race.check();
             }
         }
     }

@@ -1,5 +1,8 @@
 package reckon.input.catalog;
 
+import reckon.plan.SourceSpec;
+import reckon.input.store.Unreadable;
+import reckon.input.store.Glob;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import reckon.plan.Source.PinnedFile;
  */
 public record AdmittedListing(List<File> files, SortedMap<String, String> tables) {
     private static final String UNLISTED = "unlisted";
+    private static final String ABSENT = "absent";
 
     /** @param times when its copies were written, where they can tell more than the fingerprint */
     public record File(String path, long bytes, String fingerprint, List<Long> times, List<String> holders) {
@@ -39,10 +43,19 @@ public record AdmittedListing(List<File> files, SortedMap<String, String> tables
             return new File(path, -1, "", List.of(), List.of());
         }
 
+        /** Only its checksum had come. The run never reads it, and is refused unless its filters rule out its folder. */
+        static File absent(String path) {
+            return new File(path, -1, ABSENT, List.of(), List.of());
+        }
+
+        private boolean wasAbsent() {
+            return fingerprint.equals(ABSENT);
+        }
+
         /** One source or machine may read what another cannot, but that does not complete a folder. */
         File or(File other) {
             boolean yields = other.fingerprint.equals(UNLISTED) || (bytes < 0 && !fingerprint.equals(UNLISTED));
-            return yields ? other : this;
+            return yields && !other.wasAbsent() ? other : this;
         }
 
         /** It stands for all files of its folder, which are not known. */
@@ -74,18 +87,32 @@ public record AdmittedListing(List<File> files, SortedMap<String, String> tables
     private Stream<String> notIn(AdmittedListing other) {
         Map<String, File> theirs = byPath(other.files);
         return files.stream()
-                .filter(file -> !file.isLike(theirs.get(file.path)))
+                .filter(file -> !file.wasAbsent() && !file.isLike(theirs.get(file.path)))
                 .map(File::path);
     }
 
     NavigableSet<String> paths() {
-        return new TreeSet<>(Lists.map(files, File::path));
+        return new TreeSet<>(Lists.map(Lists.filter(files, file -> !file.wasAbsent()), File::path));
+    }
+
+    List<Unreadable> absentFrom(SourceSpec spec) {
+        List<Glob> globs = spec instanceof SourceSpec.Files ? Glob.allOf(spec) : List.of();
+        return files.stream()
+                .filter(file -> file.wasAbsent() && globs.stream().anyMatch(glob -> glob.matches(file.path)))
+                .map(file -> new Unreadable(
+                        file.path,
+                        ReckonException.Kind.DATA,
+                        file.path + " was missing when the run was admitted, though its checksum was there. Repeat the command when it has come.",
+                        true,
+                        false,
+                        true))
+                .toList();
     }
 
     /** @param searched whether a path would have been found */
     void requireUnchangedIn(List<AgreedFile> found, Predicate<String> searched) {
         Map<String, File> current = byPath(Lists.map(found, File::of));
-        for (File file : Lists.filter(files, any -> searched.test(any.path))) {
+        for (File file : Lists.filter(files, any -> !any.wasAbsent() && searched.test(any.path))) {
             if (file.fingerprint.equals(UNLISTED)) {
                 throw new ReckonException(
                         ReckonException.Kind.DATA,

@@ -116,7 +116,7 @@ public final class Catalog implements AutoCloseable {
                     USAGE, "iceberg_scan needs an input that every node can read, and not the workers' own disks.");
         }
         InputFiles files = new InputFiles(input.root(), input.shared(), new TreeMap<>());
-        return new TableSource(table, tables.orElseThrow(), files, database);
+        return new TableSource(table, tables.orElseThrow(), files, database, input::noteLeftOut);
     }
 
     private <T extends RunSource> List<T> all(Class<T> kind) {

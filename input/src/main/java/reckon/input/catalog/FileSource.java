@@ -114,7 +114,11 @@ public final class FileSource implements RunSource {
     public boolean findsNothing() {
         synchronized (input) {
             Survey survey = input.surveys().ofShared(request());
-            return survey.files().isEmpty() && survey.unreadable().isEmpty();
+            List<Glob> globs = Glob.allOf(spec);
+            return survey.files().isEmpty()
+                    && survey.unreadable().stream()
+                            .noneMatch(file -> file.path().isEmpty()
+                                    || (!file.isAbsent() && globs.stream().anyMatch(glob -> glob.matches(file.path()))));
         }
     }
 

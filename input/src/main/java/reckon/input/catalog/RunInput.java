@@ -2,6 +2,11 @@ package reckon.input.catalog;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import reckon.input.delivery.Delivery;
+import reckon.input.format.FolderKeys;
+import reckon.input.store.Unreadable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -51,6 +56,12 @@ public final class RunInput {
     private Optional<Future<Disputes>> disputes = Optional.empty();
     private volatile boolean trustsGuesses;
     private final List<List<Fault>> faults = new CopyOnWriteArrayList<>();
+
+    /** By source, the files in key folders that checksums name and that have not come. A filter may rule those out. */
+    private final Map<SourceSpec, List<Unreadable>> absent = new ConcurrentHashMap<>();
+
+    /** Excluded files that checksums or a table name, whether or not they are there. */
+    private final Set<String> leftOut = ConcurrentHashMap.newKeySet();
 
     RunInput(Machines machines, InputSite shared, String input) {
         this.machines = machines;
@@ -176,8 +187,8 @@ public final class RunInput {
         SourceSpec spec = request.spec();
         disputes.filter(_ -> isOnMachines(spec)).map(Parallel::await).ifPresent(known -> known.check(input, bySite));
         List<String> holders = isOnMachines(spec) ? List.copyOf(bySite.keySet()) : List.of();
-        List<Survey> surveys = List.copyOf(bySite.values());
-        List<AgreedFile> found = AgreedFile.of(surveys, holders);
+        List<AgreedFile> found = AgreedFile.of(List.copyOf(bySite.values()), holders);
+        List<Survey> surveys = withAbsentFilesNoted(spec, List.copyOf(bySite.values()), found);
         // An absent file, or a path that is none of the source's, shows an incomplete delivery. A run that exists must
         // have its repeat answered.
         List<Glob> globs = Glob.allOf(spec);
@@ -195,6 +206,57 @@ public final class RunInput {
         return found;
     }
 
+    /** The surveys without the absent files that are excluded, or on which only the pipeline's filters can decide. */
+    private List<Survey> withAbsentFilesNoted(SourceSpec spec, List<Survey> surveys, List<AgreedFile> found) {
+        Predicate<String> excluded = Glob.excludedBy(Mounts.of(input));
+        SortedMap<String, Unreadable> keyed = new TreeMap<>();
+        List<Survey> rest = new ArrayList<>();
+        for (Survey survey : surveys) {
+            List<Unreadable> others = new ArrayList<>();
+            for (Unreadable file : survey.unreadable()) {
+                if (file.isAbsent() && excluded.test(file.path())) {
+                    leftOut.add(file.path());
+                } else if (file.isAbsent() && !found.isEmpty() && !FolderKeys.keysOf(file.path()).isEmpty()) {
+                    keyed.put(file.path(), file);
+                } else {
+                    others.add(file);
+                }
+            }
+            rest.add(new Survey(survey.files(), survey.layouts(), others));
+        }
+        if (!keyed.isEmpty()) {
+            found.forEach(file -> keyed.remove(file.file().path()));
+        }
+        absent.put(spec, List.copyOf(keyed.values()));
+        return rest;
+    }
+
+    /** Those in key folders, after the source has been pinned or listed. A run that exists must have its repeat answered. */
+    public synchronized List<Unreadable> absentFrom(SourceSpec spec) {
+        List<Unreadable> all = admitted.map(first -> first.absentFrom(spec))
+                .orElseGet(() -> absent.getOrDefault(spec, List.of()));
+        return all.isEmpty() || (admitted.isEmpty() && runExists()) ? List.of() : all;
+    }
+
+    void noteLeftOut(String path) {
+        leftOut.add(path);
+    }
+
+    /**
+     * Refuses an exclusion without a wildcard that names nothing, once all sources are pinned or listed. A run that exists was
+     * admitted with its exclusions.
+     */
+    public synchronized void requireExclusionsToName(Delivery delivery) {
+        List<String> idle = admitted.isPresent() || trustsGuesses ? List.of() : delivery.idleExclusions(leftOut);
+        if (!idle.isEmpty() && !runExists()) {
+            throw new ReckonException(
+                    USAGE,
+                    ("--exclude names %s, but nothing under %s has that path, and no list names it. Give the whole path, relative to"
+                                    + " --input. If the file is gone, drop the option, and if it comes only on some nights, use a wildcard.")
+                            .formatted(String.join(" and ", idle), Mounts.of(input).input()));
+        }
+    }
+
     /** A survey that has met other files than the run has is made again, since all of its files have had a say in it. */
     SortedMap<String, Survey> surveyAsListed(SurveyRequest request) {
         SortedMap<String, Survey> bySite = survey(request);
@@ -206,10 +268,20 @@ public final class RunInput {
         Set<String> met = new HashSet<>();
         for (Survey survey : bySite.values()) {
             survey.files().forEach(file -> met.add(file.path()));
-            survey.unreadable().forEach(file -> met.add(file.path()));
+            Lists.filter(survey.unreadable(), file -> !file.isAbsent()).forEach(file -> met.add(file.path()));
         }
         Set<String> listed = listing.pathsOf(request, met);
-        return listed.equals(met) ? bySite : survey(request.keptTo(listed));
+        if (listed.equals(met)) {
+            return bySite;
+        }
+        // The second survey does not judge what lies beside the files.
+        List<Glob> globs = Glob.allOf(request.spec());
+        Predicate<Unreadable> isEvidence = file -> file.isAbsent()
+                || (!file.path().isEmpty() && globs.stream().noneMatch(glob -> glob.matches(file.path())));
+        SortedMap<String, Survey> again = new TreeMap<>(survey(request.keptTo(listed)));
+        bySite.forEach((site, first) ->
+                again.computeIfPresent(site, (_, second) -> second.after(Lists.filter(first.unreadable(), isEvidence))));
+        return again;
     }
 
     private SortedMap<String, Survey> survey(SurveyRequest request) {

@@ -60,10 +60,12 @@ record WaitingFiles(SourceSpec spec, FileSource source, RunInput input) {
                 bySite,
                 path -> readsAll || FolderKeys.keysOf(path).isEmpty());
         return Lists.join(
-                Lists.map(found, AdmittedListing.File::of),
+                Lists.join(
+                        Lists.map(found, AdmittedListing.File::of),
+                        Lists.map(input.absentFrom(spec), file -> AdmittedListing.File.absent(file.path()))),
                 bySite.values().stream()
                         .flatMap(survey -> survey.unreadable().stream())
-                        .filter(file -> !file.path().isEmpty())
+                        .filter(file -> !file.path().isEmpty() && !file.isAbsent())
                         .map(file -> AdmittedListing.File.unreadable(file.path()))
                         .toList());
     }

@@ -46,10 +46,12 @@ public final class Delivery {
     private final SortedMap<String, String> checksums = new TreeMap<>();
     private final ListedChecksums comparison;
     private final Map<String, Long> found = new HashMap<>();
+    private final List<ExpectedFile> list;
 
     /** @param list empty if none was given */
     public Delivery(InputFiles files, List<ExpectedFile> list) {
         this.files = files;
+        this.list = list;
         this.comparison = new ListedChecksums(files, checksums);
         Predicate<String> excluded = Glob.excludedBy(files.mounts());
         for (ExpectedFile file : Lists.filter(list, each -> !excluded.test(plain(each.path())))) {
@@ -177,8 +179,37 @@ public final class Delivery {
                         && file.bytes() >= Objects.requireNonNullElse(listedBytes(file.path()), 0L));
     }
 
-    /** Refuses a listed file that holds data by its name, and that no source has. Any other is a marker. */
+    /**
+     * The exclusions without a wildcard that name nothing in the input or on the list.
+     *
+     * @param named files that count although they may not be there
+     */
+    public List<String> idleExclusions(Collection<String> named) {
+        List<String> open = new ArrayList<>(Glob.plainExclusionsOf(files.mounts()));
+        if (!open.isEmpty()) {
+            Set<String> there = files.sizesOf(Lists.distinct(Lists.map(open, path -> path + "/"))).keySet();
+            open.removeIf(path -> path.isEmpty() || there.contains(path + "/"));
+            Stream.concat(named.stream(), list.stream().map(file -> plain(file.path())))
+                    .forEach(file -> open.removeIf(path -> Glob.isOrHolds(path, file)));
+        }
+        return open;
+    }
+
+    /**
+     * Refuses a listed file that none of these sources has, unless it is empty or has the name of a marker.
+     *
+     * @param sources those on which an output or a check depends
+     */
     public void requireAllRead(List<Source> sources) {
+        requireRead(sources, true);
+    }
+
+    /** For a repeat, which must be answered although an earlier release took any file without the ending of a format for a marker. */
+    public void requireDataRead(List<Source> sources) {
+        requireRead(sources, false);
+    }
+
+    private void requireRead(List<Source> sources, boolean ofAnyEnding) {
         if (expected.isEmpty()) {
             return;
         }
@@ -194,10 +225,10 @@ public final class Delivery {
                     globs.stream().filter(glob -> glob.nearlyMatches(path)).findFirst();
             if (near.isPresent()) {
                 faults.add(path + " would not be read, since '" + near.get() + "' does not match it");
-            } else if (Glob.namesData(path)) {
+            } else if (Glob.namesData(path) || (ofAnyEnding && found.getOrDefault(path, -1L) != 0 && !Glob.namesAMarker(path, globs))) {
                 faults.add(
                         path
-                                + " would not be read, since no path of the pipeline matches it; read it, or take it off the list");
+                                + " would not be read, since no output or check depends on a path that matches it; read it, or leave it out with --exclude");
             }
         }
         refuse(faults);

@@ -152,7 +152,8 @@ public final class KeyFolders {
     }
 
     /**
-     * The folders that are left once some have been ruled out. Empty if none has.
+     * The folders that are left once some have been ruled out, with what an underscore hides beside them, which their listing
+     * must judge. Empty if none has been ruled out.
      *
      * @param keys those that the choice looks at
      * @param choice is given the folders of one level, and returns those that may hold a wanted row
@@ -175,7 +176,7 @@ public final class KeyFolders {
             for (String folder : open) {
                 List<String> own = levelOf(folder).folders();
                 inner.addAll(own);
-                kept.addAll(own.isEmpty() ? List.of(folder) : List.of());
+                kept.addAll(own.isEmpty() ? List.of(folder) : levelOf(folder).hidden());
             }
             Set<String> chosen = Set.copyOf(choice.apply(inner));
             List<String> left = Lists.filter(inner, folder -> chosen.contains(folder) || staying.contains(folder));

@@ -41,6 +41,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     private static final long LARGE_FILE_BYTES = 8L << 30;
 
     /**
+     * @param path with a slash at its end, it only asks whether anything has that name, such as a folder or a link
      * @param version the ETag that it had when it was read, or empty
      * @param starts the lengths of those of its starts, unpacked, of which digests are wanted
      * @param mayGrow whether to look for its writer
@@ -129,13 +130,13 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         List<Present> present = Parallel.map(
                         files,
                         store.parallelism(),
-                        file -> reading(file, () -> store.find(file.path()), failed, onFile)
+                        file -> reading(file, () -> find(store, file.path()), failed, onFile)
                                 .flatMap(entry -> entry)
                                 .map(entry -> new Present(entry, file)))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-        check.accept(present.stream().map(Present::entry).toList());
+        check.accept(present.stream().map(Present::entry).filter(entry -> !entry.path().endsWith("/")).toList());
         Set<String> written = store.beingWritten(present.stream()
                 .filter(file -> file.wanted().mayGrow())
                 .map(Present::entry)
@@ -147,6 +148,12 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                         file.wanted(), () -> examine(store, file.entry(), file.wanted(), written), failed, onFile));
         return Stream.concat(found.stream().flatMap(Optional::stream), failed.stream())
                 .toList();
+    }
+
+    private static Optional<Store.Entry> find(Store store, String path) {
+        return path.endsWith("/")
+                ? Optional.of(new Store.Entry(path, 0, 0, "")).filter(_ -> store.has(path.substring(0, path.length() - 1)))
+                : store.find(path);
     }
 
     private static <T> Optional<T> reading(Wanted file, Supplier<T> work, Queue<Found> failed, Runnable onFile) {

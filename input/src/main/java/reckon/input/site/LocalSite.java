@@ -130,7 +130,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
             return request.spec().published()
                     ? checks.entries(store, request.published())
                     : store.list(
-                            folders == null ? globs : Lists.map(folders, globs.getFirst()::within),
+                            folders == null ? globs : globs.getFirst().within(folders),
                             onForeign,
                             new FoundFiles(room));
         } catch (UncheckedIOException e) {

@@ -2,6 +2,9 @@ package reckon.input.table;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import reckon.input.store.Glob;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,8 +48,11 @@ public final class TableSource {
     private final TableFolder folder;
     private final Database database;
     private final Tables.Snapshot snapshot;
+    private final Consumer<String> onExcluded;
 
-    public TableSource(SourceSpec spec, Tables tables, InputFiles input, Database database) {
+    /** @param onExcluded is told of each file of rows that the run leaves out */
+    public TableSource(SourceSpec spec, Tables tables, InputFiles input, Database database, Consumer<String> onExcluded) {
+        this.onExcluded = onExcluded;
         this.spec = spec;
         this.database = database;
         folder = new TableFolder(input);
@@ -67,9 +73,12 @@ public final class TableSource {
 
     /** Only the files that may hold a passing row are opened. */
     public Source pin(Expr filter) {
+        Predicate<String> excluded = Glob.excludedBy(folder.input().mounts());
         SortedMap<String, TableFile> listed = new TreeMap<>();
         for (TableFile file : snapshot.files(filter)) {
-            if (listed.put(file.path(), file) != null) {
+            if (excluded.test(file.path())) {
+                onExcluded.accept(file.path());
+            } else if (listed.put(file.path(), file) != null) {
                 throw new ReckonException(DATA, file.path() + " is in its table twice, so its rows would be too.");
             }
         }
@@ -78,6 +87,14 @@ public final class TableSource {
         List<AgreedFile> found = AgreedFile.of(List.of(survey), List.of());
         AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true, _ -> false);
         List<AgreedFile> files = new ArrayList<>(withoutRows(listed));
+        for (AgreedFile needed : files) {
+            if (excluded.test(needed.file().path())) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        "--exclude leaves out %s, which says what rows the table %s has. Exclude only files of rows, or read another snapshot."
+                                .formatted(needed.file().path(), snapshot.name()));
+            }
+        }
         Set<String> imported = new HashSet<>();
         IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
         for (AgreedFile stored : found) {

@@ -116,7 +116,7 @@ class IncompleteDeliveryTest extends InputFixture {
                 "in/.rsync-partial/a.csv",
                 "in/.hive-staging_1/_temporary/a.csv",
                 "in/_old/_temporary/a.csv",
-                "in/_old.csv/part-0.csv",
+                "in/_logs/history/job.xml",
                 "in/_old/b.csv.md5",
                 "in/night.tar.sha256",
                 "inbox/_temporary/a.csv",
@@ -186,16 +186,118 @@ class IncompleteDeliveryTest extends InputFixture {
     @Test
     void aListMayNameOtherFiles() throws IOException {
         List<String> others =
-                List.of("/sent/in/a.csv", "../old/a.csv", "in/_log.csv", "in/notes.pdf", "in/archived/a.csv");
+                List.of("/sent/rates.pdf", "../old/a.csv", "in/_log.csv", "in/notes.pdf");
         put("SHA256SUMS", String.join("", Lists.map(others, name -> SHA + "  " + name + "\n")));
         assertThat(read("in")).containsExactly("in/a.csv");
         assertThat(read("**/*.csv")).containsExactly("in/a.csv");
     }
 
     @Test
+    void aFileInAFolderThatAnUnderscoreHidesIsRefusedToo() throws IOException {
+        put("in/_late/deep/b.csv", ROWS);
+        for (String glob : List.of("in", "in/**/*.csv", "**")) {
+            assertFails(DATA, () -> read(glob), "in/_late/deep/b.csv", "--exclude");
+        }
+        assertThat(read("in/*.csv")).containsExactly("in/a.csv");
+        assertThat(read("in", "in/_late")).containsExactly("in/_late/deep/b.csv", "in/a.csv");
+    }
+
+    @Test
+    void aListIsReadToItsEnd() throws IOException {
+        put("SHA256SUMS", (SHA + "  old/" + "x".repeat(953) + "\n").repeat(66 << 10) + SHA + "  in/b.csv\n");
+        put("in/b.csv", CUT);
+        assertFails(DATA, () -> read("in"), "in/b.csv has the checksum");
+    }
+
+    @Test
+    void aListMaySpellAFileInAnyUsualWay() throws IOException {
+        int number = 0;
+        for (String line : List.of(
+                "SUM  sub\\b\u00e4r.csv",
+                "SUM *.\\sub\\b\u00e4r.csv",
+                "\\SUM  sub\\\\b\u00e4r.csv",
+                "SUM   sub/b\u00e4r.csv ",
+                "SUM  12 sub/b\u00e4r.csv",
+                "12 SUM sub/b\u00e4r.csv",
+                "SUM  sub/ba\u0308r.csv",
+                "SUM  FOLDER/sub/b\u00e4r.csv",
+                "SUM  ../FOLDER//sub/b\u00e4r.csv",
+                "SUM  /export/night/sub/b\u00e4r.csv",
+                "SUM  C:\\export\\sub\\b\u00e4r.csv")) {
+            String folder = "d" + number++;
+            String file = folder + "/sub/b\u00e4r.csv";
+            put(folder + "/SHA256SUMS", "# built from " + SHA + "\n" + line.replace("SUM", SHA).replace("FOLDER", folder));
+            put(folder + "/sub/other.csv", "id,kg\n");
+            assertFails(DATA, () -> read(folder), "r.csv is missing");
+            put(file, CUT);
+            assertFails(DATA, () -> read(folder), file + " has the checksum");
+            put(file, ROWS);
+            assertThat(read(folder)).as(line).contains(file);
+        }
+    }
+
+    @Test
+    void theFilesThatCameShowWhatTheSenderCallsTheFolder() throws IOException {
+        put("rates.csv", ROWS);
+        put("SHA256SUMS", SHA + "  /export/rates.csv\n" + DigestUtils.sha256Hex("") + "  /export/old/rates.csv\n");
+        assertThat(read("*.csv")).containsExactly("rates.csv");
+        assertFails(DATA, () -> read("**/*.csv"), "old/rates.csv is missing");
+    }
+
+    @Test
+    void bareDigitsAreForTheFileOfTheirName() throws IOException {
+        put("in/ulm.md5", DigestUtils.md5Hex(ROWS) + "\n");
+        put("in/terms.md5", DigestUtils.md5Hex("x"));
+        put("in/terms.pdf", "x");
+        put("in/night.tar.md5", DigestUtils.md5Hex("x"));
+        assertFails(DATA, () -> read("in/*.csv"), "in/ulm.csv is missing");
+        put("in/ulm.csv", CUT);
+        assertFails(DATA, () -> read("in/*.csv"), "in/ulm.csv has the checksum");
+        assertFails(DATA, () -> read("in/ulm.csv"), "in/ulm.csv has the checksum");
+        put("in/ulm.csv", ROWS);
+        assertThat(read("in/*.csv")).containsExactly("in/a.csv", "in/ulm.csv");
+    }
+
+    @Test
+    void aListedFolderThatHasNotComeIsMissed() throws IOException {
+        put("in/SHA256SUMS", SHA + "  ulm/b.csv\n");
+        assertFails(DATA, () -> read("in"), "in/ulm/b.csv is missing");
+        assertThat(read("in/*.csv")).containsExactly("in/a.csv");
+    }
+
+    @Test
+    void checksumsThatCannotBeJudgedByAreRefused() throws IOException {
+        put("in/b.csv", ROWS);
+        for (String line : List.of("b.csv," + SHA, SHA.substring(0, 20), SHA.substring(0, 50) + "  b.csv")) {
+            put("in/SHA256SUMS", "Tonight's files\n" + line);
+            assertFails(DATA, () -> read("in"), "Line 2 of in/SHA256SUMS", "--exclude");
+        }
+        put("in/SHA256SUMS", DigestUtils.sha256Hex(CUT) + "  b.csv");
+        put("in/b.csv.sha256", SHA);
+        assertFails(DATA, () -> read("in"), "in/b.csv has two different SHA-256 checksums");
+        put("in/SHA256SUMS", SHA + "  b.csv");
+        assertThat(read("in")).hasSize(2);
+        put("in/b.csv.sha256", SHA.substring(0, 20));
+        assertFails(DATA, () -> read("in"), "in/b.csv.sha256 holds no checksum");
+    }
+
+    @Test
+    void anExtractIsRefusedUntilItsListHasCome() throws IOException {
+        put("_record.json", "{\"sender\": \"" + SHA + "\"}");
+        assertThat(read("in")).containsExactly("in/a.csv");
+        put("_record.json", "{\n  \"attempt\" : \"" + SHA + "\"}");
+        for (String glob : List.of("in", "*/*.csv")) {
+            assertFails(DATA, () -> read(glob), "_record.json has no SHA256SUMS");
+        }
+        put("SHA256SUMS", DigestUtils.sha256Hex("id,kg\n1,10\n") + "  in/a.csv\n");
+        assertThat(read("*/*.csv")).containsExactly("in/a.csv");
+    }
+
+    @Test
     void theRepeatOfARunIsStillAnswered() throws IOException {
         put("in/_north.csv", ROWS);
         put("in/_temporary/0/part-1.csv", ROWS);
+        put("in/MD5SUMS", "a.csv," + SHA);
         put("in/a.csv.sha256", SHA);
         put("in/b.csv.sha256", SHA);
         put("in/SHA256SUMS", SHA + "  c.csv\n");

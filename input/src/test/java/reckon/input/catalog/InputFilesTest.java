@@ -201,11 +201,11 @@ class InputFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"b.CSV", "b.csv.gz", "b.csv/part-00000", "late/b.csv", "b.parquet"})
+    @ValueSource(strings = {"b.CSV", "b.csv.gz", "b.csv/part-00000", "late/b.csv", "b.parquet", "late/b.json", "b.dat", "south"})
     void aListedFileOfDataThatNoSourceReadsIsNoMarker(String unread) throws IOException {
-        List<String> names = List.of("a.csv", unread, "_DONE", "c.csv/_SUCCESS", "README.txt");
+        List<String> names = List.of("a.csv", unread, "_DONE", "c.csv/_SUCCESS", "README.txt", "ready.flag");
         for (String name : names) {
-            input.write(name, "id\n1\n");
+            input.write(name, name.equals("ready.flag") ? "" : "id\n1\n");
         }
         Delivery delivery = new Delivery(
                 new InputFiles(input.root.toString(), input.site, new TreeMap<>()),
@@ -213,7 +213,7 @@ class InputFilesTest {
         delivery.foresee(List.of(Input.spec("*.csv")));
         assertThatThrownBy(() -> delivery.requireAllRead(List.of(input.pin("*.csv"))))
                 .hasMessageContaining(unread + " would not be read")
-                .hasMessageNotContainingAny("_DONE", "_SUCCESS", "README");
+                .hasMessageNotContainingAny("_DONE", "_SUCCESS", "README", "ready.flag");
     }
 
     private Store storeAt(String root, boolean published) {

@@ -1,5 +1,10 @@
 package reckon.coordinator.planning;
 
+import reckon.plan.Mounts;
+import reckon.input.store.Glob;
+import reckon.input.folders.KeyFolders;
+import java.util.function.Predicate;
+import java.util.Set;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -30,7 +35,12 @@ record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver) i
         if (request.spec().published()) {
             return survey;
         }
-        Lists.filter(survey.unreadable(), file -> !file.path().isEmpty())
+        // Checksums may also name the files of other nights.
+        Set<String> folders = Set.copyOf(Lists.map(survey.files(), file -> KeyFolders.folderOf(file.path())));
+        Predicate<String> excluded = Glob.excludedBy(Mounts.of(request.root()));
+        survey.unreadable().stream()
+                .filter(file -> !file.path().isEmpty())
+                .filter(file -> !file.isAbsent() || (folders.contains(KeyFolders.folderOf(file.path())) && !excluded.test(file.path())))
                 .forEach(file -> passedOver.put(file.path(), file));
         return new Survey(
                 survey.files(),

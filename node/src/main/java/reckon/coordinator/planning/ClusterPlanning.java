@@ -218,8 +218,10 @@ public final class ClusterPlanning {
             List<SourceSpec> specs = Binders.SHARED.sourcesOf(
                     request.file(), request.sql(), new BindSettings(request.variables(), now, request.timeZone()));
             // A marker that came only later would vouch for a short listing.
-            new Delivery(inputOf(request, scheduler), request.expect()).requireListedFiles();
+            Delivery delivery = new Delivery(inputOf(request, scheduler), request.expect());
+            delivery.requireListedFiles();
             AdmittedListing listing = catalog.list(specs);
+            catalog.input().requireExclusionsToName(delivery);
             // What is missing now would be missing at its turn. Only a plan tells how many files a table adds.
             if (listing.tables().isEmpty()
                     && listing.files().size() < Objects.requireNonNullElse(request.expectFiles(), 0)) {

@@ -93,11 +93,17 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     "binding", () -> bind(request, settings, catalog, published, samples::begin, delivery, laps));
             laps.note(catalog.input().account());
             published.checkSpelling(pipeline);
+            MissingFiles.refuse(pipeline, catalog, request.timeZone());
             delivery.requireAsListed(pipeline.sources(), catalog.checksumsBeside(pipeline.sources()));
             requireCounted(request, delivery, pipeline.sources());
             // An adoption runs only a part of its pipeline.
             if (!published.buildsClaims()) {
-                delivery.requireAllRead(pipeline.sources());
+                catalog.input().requireExclusionsToName(delivery);
+                if (published.isRepeat()) {
+                    delivery.requireDataRead(pipeline.sources());
+                } else {
+                    delivery.requireAllRead(ReadFields.usedSources(pipeline));
+                }
                 requireMountsRead(request, pipeline.sources());
             }
             List<Source> read = ReadFields.of(pipeline);

@@ -1,5 +1,7 @@
 package reckon.planner.driver;
 
+import reckon.plan.SourceSpec;
+import java.util.stream.Stream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +18,17 @@ public final class ReadFields {
     private record Field(int source, String name) {}
 
     private ReadFields() {}
+
+    /** The sources whose rows an output or a check depends on. The rejected rows of a file are not its rows. */
+    public static List<Source> usedSources(Pipeline pipeline) {
+        return DropUnreadViews.keptSteps(pipeline).stream()
+                .flatMap(step -> step.body().operators())
+                .flatMap(rel -> rel instanceof Rel.Scan scan ? Stream.of(scan.source()) : Stream.empty())
+                .distinct()
+                .map(pipeline.sources()::get)
+                .filter(source -> !(source.spec() instanceof SourceSpec.Rejects))
+                .toList();
+    }
 
     /** The pipeline's sources, each with only those fields. */
     public static List<Source> of(Pipeline pipeline) {

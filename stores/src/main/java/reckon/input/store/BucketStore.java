@@ -144,7 +144,7 @@ public final class BucketStore implements Store {
             return List.copyOf(paths);
         } catch (ReckonException e) {
             // Credentials may reach no further than the input.
-            if (levels == 0 || e.kind().isTransient()) {
+            if (levels == 0 || !S3Store.isForbidden(e)) {
                 throw e;
             }
             return List.of();
@@ -162,6 +162,12 @@ public final class BucketStore implements Store {
     @Override
     public Optional<Entry> find(String path) {
         return s3.head(root.resolve(path)).map(object -> new Entry(path, object.bytes(), 0, object.version()));
+    }
+
+    @Override
+    public boolean has(String path) {
+        return find(path).isPresent()
+                || s3.children(root.resolve(path)).findFirst().isPresent();
     }
 
     @Override

@@ -1,10 +1,11 @@
 package reckon.input.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toSet;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,12 +15,14 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.input.Failures;
 import reckon.input.Parallel;
+import reckon.input.store.ChecksumLines.Line;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Lists;
 
@@ -30,118 +33,257 @@ final class ChecksumFiles {
     private static final Pattern NAME = Pattern.compile(
             "(?is)(.*)\\.(?:KIND)(?:sum)?|(?:.*/)?(?:KIND)sums?(?:\\.txt)?".replace("KIND", String.join("|", KINDS)));
 
-    /** Wherever the tool puts it: alone, before the file's name, or after it. */
-    private static final Pattern DIGITS = Pattern.compile("(?<![^\\s=])\\\\?(\\p{XDigit}{32,})(?!\\S)");
+    /** {@code extract} writes it before its tables, and {@code SHA256SUMS} after them. */
+    private static final String RECORD = "_record.json";
 
-    /** The lines that {@code sha256sum -c} takes: the digits before the name, or {@code SHA256 (a.csv) = digits}. */
-    private static final List<Pattern> LINES = List.of(
-            Pattern.compile("(?m)^(?<sum>\\p{XDigit}{32,})\\h[ *]?(?:\\./)?(?<name>.+)$"),
-            Pattern.compile("(?m)^[\\w-]+ ?\\((?:\\./)?(?<name>.+)\\) ?= ?(?<sum>\\p{XDigit}{32,})$"));
+    private static final Pattern RECORDS_START = Pattern.compile("\\{\\s*\"attempt\"\\s*:");
+    private static final int START_BYTES = 64;
 
-    private static final int MOST_BYTES = 64 << 20;
-
-    private record Sent(String path, String checksum, String by) {}
+    private record Sent(String checksum, String by) {}
 
     private final Store store;
     private final Glob glob;
+    private final String root;
+    private final FoundFiles count;
     private final SortedSet<String> paths = new TreeSet<>();
+    private final SortedSet<String> records = new TreeSet<>();
+
+    /** The names without endings of files that are not read, as far as one that is read could have had that name. */
+    private final Set<String> otherStems = new HashSet<>();
+
+    /** By the file's path and the number of digits. */
+    private final Map<List<Object>, Sent> sent = new HashMap<>();
 
     /** For each file that is named and not found, what names it. */
-    private final SortedMap<String, String> listed = new TreeMap<>();
+    private final SortedMap<String, String> absent = new TreeMap<>();
 
-    ChecksumFiles(Store store, Glob glob) {
+    /** The exclusions, and the folders beyond this search, for each of which one absent file stands. */
+    private final Set<String> represented = new HashSet<>();
+
+    /** By the path of a file of checksums, why it cannot be judged by. */
+    private final SortedMap<String, String> faults = new TreeMap<>();
+
+    /** @param root where the store's paths start */
+    ChecksumFiles(Store store, Glob glob, String root, FoundFiles count) {
         this.store = store;
         this.glob = glob;
+        this.root = root;
+        this.count = count;
     }
 
     /** What the search does not come across: the checksum of a file at which it starts, and a list in any folder above. */
     List<String> outside() {
         List<String> outside = new ArrayList<>();
         for (String kind : KINDS) {
-            outside.add(glob.start() + "." + kind);
-            for (String folder = glob.start(); !folder.isEmpty(); ) {
-                folder = Leftovers.folderOf(folder);
+            Stream.of(glob.start(), stemOf(glob.start())).distinct().forEach(name -> outside.add(name + "." + kind));
+        }
+        for (String folder = glob.start(); !folder.isEmpty(); ) {
+            folder = Leftovers.folderOf(folder);
+            for (String kind : KINDS) {
                 outside.add(folder + kind.toUpperCase(Locale.ROOT) + "SUMS");
             }
+            outside.add(folder + RECORD);
         }
         return outside;
     }
 
     /** Must see every name in the folders of the files that are read. */
     void notice(String path) {
-        if (!Glob.namesData(path) && NAME.matcher(path).matches()) {
+        if (Leftovers.nameOf(path).equals(RECORD)) {
+            records.add(path);
+        } else if (!Glob.namesData(path) && NAME.matcher(path).matches()) {
             paths.add(path);
+        } else if (!glob.hasEndingOf(path) && glob.matches(stemOf(path) + glob.ending())) {
+            otherStems.add(stemOf(path));
         }
     }
 
     /** Gives the files their checksums, which are compared once it is known which files the run reads. */
-    void addTo(Map<String, Store.Entry> found) {
+    void addTo(SortedMap<String, Store.Entry> found) {
         List<String> wanted = Lists.filter(
                 List.copyOf(paths),
-                path -> subjectOf(path)
-                        .map(found::containsKey)
-                        .orElseGet(() -> !Leftovers.nameOf(path).startsWith(".") && mayList(Leftovers.folderOf(path))));
-        for (List<Sent> sums :
-                Parallel.map(wanted, store.parallelism(), path -> Failures.reading(path, () -> read(path)))) {
-            for (Sent sent : Lists.filter(sums, any -> ExpectedFile.isChecksum(any.checksum()))) {
-                found.computeIfPresent(
-                        sent.path(),
-                        (_, entry) -> entry.withChecksum(sent.checksum().toLowerCase(Locale.ROOT)));
-                if (!found.containsKey(sent.path())) {
-                    listed.put(sent.path(), sent.by());
-                }
-            }
-        }
+                path -> !glob.excludes(path)
+                        && subjectOf(path)
+                                .map(found::containsKey)
+                                .orElseGet(() ->
+                                        !Leftovers.nameOf(path).startsWith(".") && mayList(Leftovers.folderOf(path))));
+        var _ = Parallel.map(wanted, store.parallelism(), path -> Failures.reading(path, () -> {
+            store.find(path).ifPresent(entry -> read(entry, found));
+            return path;
+        }));
+        sent.forEach((key, sum) -> found.computeIfPresent(
+                (String) key.getFirst(),
+                (_, entry) -> entry.origin().checksum().length() < sum.checksum().length()
+                        ? entry.withChecksum(sum.checksum())
+                        : entry));
     }
 
     private boolean mayList(String folder) {
         return glob.searches(folder) || glob.start().startsWith(folder);
     }
 
-    /** After {@link #addTo}. A file that was packed or unpacked after its checksum was taken is there. Another machine may have one that is not. */
+    /** After {@link #addTo}. */
+    void reportUnclear(Consumer<Unreadable> onUnclear) {
+        faults.forEach((path, fault) -> onUnclear.accept(new Unreadable(
+                path, DATA, fault + " Correct it, or leave " + path + " out with --exclude.", true, false)));
+    }
+
+    /**
+     * After {@link #addTo}. The run decides which absent files count: another machine may have one, a filter may rule its folder
+     * out, and one that is excluded only shows that its exclusion is spelt rightly.
+     */
     void reportMissing(Map<String, Store.Entry> found, Consumer<Unreadable> onMissing) {
-        SortedMap<String, String> named = new TreeMap<>(listed);
-        if (!named.isEmpty()) {
-            // A list may also cover folders that are archived, or that a filter would rule out.
-            Set<String> folders =
-                    found.keySet().stream().map(Leftovers::folderOf).collect(toSet());
-            named.keySet().removeIf(file -> !folders.contains(Leftovers.folderOf(file)));
+        Lists.filter(List.copyOf(paths), path -> !glob.excludes(path) || subjectOf(path).filter(glob::excludes).isPresent())
+                .forEach(path -> subjectOf(path).ifPresent(file -> noteAbsent(List.of(file), path, found)));
+        absent.forEach((file, path) -> {
+            String refusal = file + " is missing, though its checksum is in " + path
+                    + ". Wait for the file, delete that checksum, or leave the file or its folder out with --exclude.";
+            onMissing.accept(new Unreadable(file, DATA, refusal, true, false, true));
+        });
+        for (String record : records) {
+            String folder = Leftovers.folderOf(record);
+            if (mayList(folder)
+                    && !paths.contains(folder + "SHA256SUMS")
+                    && !glob.excludes(record)
+                    && Failures.reading(record, () -> isOfAnExtract(record))) {
+                String refusal = record + " has no SHA256SUMS beside it, so its extract has not finished."
+                        + " Wait for it, or repeat that command. If the list was lost in copying, copy it too.";
+                onMissing.accept(new Unreadable(folder + "SHA256SUMS", DATA, refusal, true, false));
+            }
         }
-        paths.forEach(path -> subjectOf(path).ifPresent(file -> named.put(file, path)));
-        named.forEach((file, path) -> {
-            if (glob.matches(file)
-                    && !glob.isForeign(file)
-                    && Stream.of(file, file + ".gz", file + ".zst", Glob.unpacked(file))
-                            .noneMatch(found::containsKey)) {
-                String refusal = file + " is missing, though its checksum is in " + path
-                        + ". Wait for the file, delete that checksum, or leave the file out with --exclude.";
-                onMissing.accept(new Unreadable(file, DATA, refusal, true, false, true));
+    }
+
+    private boolean isOfAnExtract(String record) {
+        return store.find(record)
+                .filter(entry -> entry.bytes() >= START_BYTES)
+                .filter(entry -> {
+                    try (OpenFile file = store.open(entry)) {
+                        return RECORDS_START
+                                .matcher(new String(file.read(0, START_BYTES), UTF_8))
+                                .lookingAt();
+                    }
+                })
+                .isPresent();
+    }
+
+    /** Empty for a list, and for a checksum such as {@code ulm.md5}, whose content tells which of the two it is. */
+    private Optional<String> subjectOf(String path) {
+        return beforeTheKind(path).filter(file -> Glob.namesData(file) || glob.hasEndingOf(file));
+    }
+
+    private static Optional<String> beforeTheKind(String path) {
+        Matcher name = NAME.matcher(path);
+        return Optional.ofNullable(name.matches() ? name.group(1) : null);
+    }
+
+    /** Without its ending, and that of a packer. */
+    private static String stemOf(String path) {
+        String plain = Glob.unpacked(path);
+        int dot = plain.lastIndexOf('.');
+        return dot > plain.lastIndexOf('/') + 1 ? plain.substring(0, dot) : plain;
+    }
+
+    private void read(Store.Entry sums, SortedMap<String, Store.Entry> found) {
+        String by = sums.path();
+        Optional<String> subject = subjectOf(by);
+        if (subject.isPresent()) {
+            List<Line> lines = new ArrayList<>();
+            forEachLine(sums, true, line -> lines.addAll(lines.isEmpty() ? List.of(line) : List.of()));
+            lines.forEach(line -> note(List.of(subject.get()), new Sent(line.checksum(), by), found));
+            if (lines.isEmpty() && sums.bytes() > 0) {
+                noteFault(by, by + " holds no checksum in hexadecimal digits.");
+            }
+            return;
+        }
+        SentNames names = new SentNames(root, Leftovers.folderOf(by), found.keySet());
+        Consumer<Line> take = line -> note(
+                line.name().isEmpty() ? namesakesOf(by, found) : names.pathsOf(line.name()),
+                new Sent(line.checksum(), by),
+                found);
+        AtomicBoolean hasAbsolute = new AtomicBoolean();
+        forEachLine(sums, false, line -> {
+            if (names.learnFrom(line.name())) {
+                hasAbsolute.set(true);
+            } else {
+                take.accept(line);
             }
         });
+        if (hasAbsolute.get()) {
+            forEachLine(sums, false, take);
+        }
     }
 
-    /** Empty for a list. */
-    private Optional<String> subjectOf(String path) {
-        Matcher name = NAME.matcher(path);
-        return Optional.ofNullable(name.matches() ? name.group(1) : null)
-                .filter(file -> Glob.namesData(file) || glob.hasEndingOf(file));
+    private void forEachLine(Store.Entry sums, boolean isOfOneFile, Consumer<Line> take) {
+        try (OpenFile file = store.open(sums)) {
+            new ChecksumLines(
+                            file,
+                            isOfOneFile,
+                            take,
+                            line -> noteFault(
+                                    sums.path(),
+                                    "Line " + line + " of " + sums.path() + " is not as sha256sum or md5sum writes one."))
+                    .read();
+        }
     }
 
-    private List<Sent> read(String path) {
-        String text = store.find(path).map(this::textOf).orElse("");
-        return subjectOf(path)
-                .map(file -> DIGITS.matcher(text).results().limit(1).map(sum -> new Sent(file, sum.group(1), path)))
-                .orElseGet(() -> LINES.stream()
-                        .flatMap(form -> form.matcher(text).results())
-                        .map(line -> new Sent(Leftovers.folderOf(path) + line.group("name"), line.group("sum"), path)))
+    /** For {@code ulm.md5} with bare digits, {@code ulm.csv}. None if it is for a file that is not read, such as {@code night.tar}. */
+    private List<String> namesakesOf(String sums, SortedMap<String, Store.Entry> found) {
+        String stem = beforeTheKind(sums).orElse("");
+        List<String> files = found.subMap(stem, stem + "/").keySet().stream()
+                .filter(file -> file.equals(stem) || stemOf(file).equals(stem))
                 .toList();
+        if (stem.isEmpty() || files.size() > 1) {
+            noteFault(sums, sums + " does not say for which file its checksum is.");
+            return List.of();
+        }
+        return !files.isEmpty() || otherStems.contains(stem) || !stemOf(stem).equals(stem)
+                ? files
+                : List.of(stem + glob.ending());
     }
 
-    /** Without the byte order mark and the zeros of the UTF-16 that PowerShell writes. */
-    private String textOf(Store.Entry entry) {
-        try (OpenFile file = store.open(entry)) {
-            byte[] bytes = file.size() == 0 ? new byte[0] : file.read(0, (int) Math.min(MOST_BYTES, file.size()));
-            return new String(bytes, UTF_8).replaceAll("^[\uFEFF\uFFFD]+|\0", "");
+    private synchronized void noteFault(String path, String fault) {
+        faults.putIfAbsent(path, fault);
+    }
+
+    /** @param files for which its name may stand */
+    private synchronized void note(List<String> files, Sent sum, Map<String, Store.Entry> found) {
+        if (files.isEmpty() || !found.containsKey(files.getFirst())) {
+            noteAbsent(files, sum.by(), found);
+            return;
+        }
+        Sent other = sent.putIfAbsent(List.of(files.getFirst(), sum.checksum().length()), sum);
+        if (other != null && !other.checksum().equals(sum.checksum())) {
+            SortedSet<String> both = new TreeSet<>(List.of(other.by(), sum.by()));
+            noteFault(
+                    both.first(),
+                    "%s has two different %s checksums in %s, so it is not known which version is meant."
+                            .formatted(
+                                    files.getFirst(),
+                                    ExpectedFile.algorithmOf(sum.checksum()),
+                                    String.join(" and ", both)));
+        }
+    }
+
+    /** A file that was packed or unpacked after its checksum was taken is there. */
+    private void noteAbsent(List<String> files, String by, Map<String, Store.Entry> found) {
+        Optional<String> excluded = files.stream().filter(glob::excludes).findFirst();
+        if (excluded.isPresent()) {
+            if (represented.addAll(glob.plainExclusionsOf(excluded.get()))) {
+                absent.put(excluded.get(), by);
+            }
+        } else if (!glob.isSettled()
+                && files.stream()
+                        .flatMap(file -> Stream.of(file, file + ".gz", file + ".zst", Glob.unpacked(file)))
+                        .noneMatch(found::containsKey)) {
+            files.stream()
+                    .filter(file -> glob.matches(file) && !glob.isForeign(file))
+                    .findFirst()
+                    .filter(file -> file.startsWith(glob.start())
+                            || (glob.answersFor(file, by) && represented.add(Leftovers.folderOf(file))))
+                    .ifPresent(file -> {
+                        count.add(file, glob);
+                        absent.put(file, by);
+                    });
         }
     }
 }

@@ -2,6 +2,7 @@ package reckon.input.store;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import reckon.plan.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -29,6 +30,11 @@ import reckon.plan.TaskReport.OutputFile;
 
 /** A local or mounted folder. Links are followed as long as they stay inside it. */
 public final class FolderStore implements Store {
+    /** As many as Linux follows. */
+    private static final int MOST_LINKS = 40;
+
+    private record Search(Glob glob, Listing found, ExcludedLinks links) {}
+
     private final Path root;
 
     public FolderStore(Path root) {
@@ -39,15 +45,20 @@ public final class FolderStore implements Store {
     public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign, FoundFiles count) {
         SortedMap<String, Entry> found = new TreeMap<>();
         try {
-            for (Glob glob : globs) {
-                String start = glob.start().replaceFirst("/\\z", "");
-                // A folder that cannot be examined must not pass for an empty one.
-                if (!Files.notExists(root.resolve(start))) {
-                    Listing listing = new Listing(this, glob, root.toRealPath().toString(), count);
-                    visit(confined(start), start, glob, listing, parallelism());
-                    found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
-                }
+            // A folder that cannot be examined must not pass for an empty one.
+            List<Glob> begun = Lists.filter(globs, glob -> !Files.notExists(root.resolve(glob.start())));
+            if (begun.isEmpty()) {
+                return List.of();
             }
+            ExcludedLinks links = new ExcludedLinks(root.toRealPath());
+            begun.getFirst().plainExclusions().forEach(links::follow);
+            for (Glob glob : begun) {
+                String start = glob.start().replaceFirst("/\\z", "");
+                Listing listing = new Listing(this, glob, root.toRealPath().toString(), count);
+                visit(glob.excludes(start) ? root.resolve(start) : confined(start), start, new Search(glob, listing, links), parallelism());
+                found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
+            }
+            links.reportAmong(found.values(), onForeign);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -62,43 +73,80 @@ public final class FolderStore implements Store {
             Level level = Level.of(
                     glob,
                     stream.map(child -> {
-                                boolean isFolder = glob.mayMatchIn(above + child.getFileName())
+                                boolean isFolder = glob.mayMatchIn(above + child.getFileName()) || glob.maySkipIn(above + child.getFileName())
                                         ? isFolder(child)
                                         : Files.isDirectory(child);
                                 hasLink.compareAndSet(false, isFolder && Files.isSymbolicLink(child));
                                 return above + child.getFileName() + (isFolder ? "/" : "");
                             })
                             .iterator());
-            return new Level(level.inner(), level.file(), hasLink.get());
+            return new Level(level.inner(), level.file(), hasLink.get(), level.hidden(), null);
         } catch (NoSuchFileException | NotDirectoryException e) {
             return Level.EMPTY;
         } catch (IOException e) {
-            return new Level(List.of(), null, false, new UncheckedIOException(e));
+            return new Level(List.of(), null, false, List.of(), new UncheckedIOException(e));
         } catch (UncheckedIOException e) {
-            return new Level(List.of(), null, false, e);
+            return new Level(List.of(), null, false, List.of(), e);
         }
     }
 
-    /** Unlike {@link Files#isDirectory}, it throws if it cannot tell. A link that leads nowhere, or in a circle, is none. */
+    /** Unlike {@link Files#isDirectory}, it throws if it cannot tell. */
     private static boolean isFolder(Path path) {
+        return attributesOf(path).filter(BasicFileAttributes::isDirectory).isPresent();
+    }
+
+    /** Empty if nothing is there, as behind a link that leads nowhere or in a circle. Any other error is thrown. */
+    private static Optional<BasicFileAttributes> attributesOf(Path path, LinkOption... options) {
         try {
-            return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class, options));
         } catch (IOException e) {
-            if (e instanceof NoSuchFileException
-                    || (Files.isSymbolicLink(path) && !(e instanceof AccessDeniedException))) {
-                return false;
+            if (e instanceof NoSuchFileException || leadsThroughAFileOrInACircle(path)) {
+                return Optional.empty();
             }
             throw new UncheckedIOException(e);
         }
     }
 
+    /** Java has no type for these two errors, and their texts depend on the language, so the path is followed by hand. */
+    private static boolean leadsThroughAFileOrInACircle(Path path) {
+        try {
+            Path at = path;
+            for (int links = 0; links <= MOST_LINKS; ) {
+                if (Files.isSymbolicLink(at)) {
+                    at = at.resolveSibling(Files.readSymbolicLink(at));
+                    links++;
+                } else if (at.getParent() == null || Files.isDirectory(at.getParent())) {
+                    return false;
+                } else if (Files.isRegularFile(at.getParent())) {
+                    return true;
+                } else {
+                    at = at.getParent();
+                }
+            }
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     private void explore(String log, Listing listing) {
         boolean isFolder = log.endsWith("/");
-        if (!(isFolder ? Files.isDirectory(root.resolve(log)) : Files.exists(root.resolve(log)))) {
-            return;
+        boolean isAbove = log.startsWith(Listing.UP);
+        try {
+            if (attributesOf(root.resolve(log))
+                    .filter(found -> !isFolder || found.isDirectory())
+                    .isEmpty()) {
+                return;
+            }
+        } catch (UncheckedIOException e) {
+            // Permissions may reach no further than the input.
+            if (isAbove && e.getCause() instanceof AccessDeniedException) {
+                return;
+            }
+            throw e;
         }
         listing.notice(log);
-        if (!isFolder || (log.startsWith(Listing.UP) && !Files.isReadable(root.resolve(log)))) {
+        if (!isFolder || (isAbove && !Files.isReadable(root.resolve(log)))) {
             return;
         }
         try (Stream<Path> children = Files.list(root.resolve(log))) {
@@ -108,10 +156,18 @@ public final class FolderStore implements Store {
         }
     }
 
-    private void visit(Path location, String path, Glob glob, Listing found, int threads) throws IOException {
+    private void visit(Path location, String path, Search search, int threads) throws IOException {
+        Glob glob = search.glob();
+        Listing found = search.found();
         found.pass(path);
-        boolean matches = glob.matches(path);
-        if (!matches && !path.isEmpty() && !glob.mayMatchIn(path)) {
+        boolean matches = glob.matchesUnlessExcluded(path);
+        boolean isHidden = glob.maySkipIn(path);
+        boolean enters = path.isEmpty() || isHidden || glob.mayMatchIn(path);
+        if (!matches && !enters) {
+            return;
+        }
+        if (glob.excludes(path)) {
+            search.links().followAllIn(path);
             return;
         }
         BasicFileAttributes attributes;
@@ -124,24 +180,25 @@ public final class FolderStore implements Store {
             // A link to a folder above it would be followed for ever.
             if (matches || isFolder(location)) {
                 Path target = confined(path);
-                if (!isOnTheWay(target, path)) {
-                    visit(target, path, glob, found, threads);
+                boolean isSearchedAnyway = isHidden && glob.mayMatchIn(Path.of(found.root()).relativize(target).toString());
+                if (!isOnTheWay(target, path) && !isSearchedAnyway) {
+                    visit(target, path, search, threads);
                 }
             }
         } else if (attributes.isRegularFile() && matches) {
             listed(Path.of(found.root()), location, path, attributes).ifPresent(found::add);
-        } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
+        } else if (attributes.isDirectory() && enters) {
             try (Stream<Path> children = Files.list(location)) {
-                visitAll(children.sorted().toList(), path.isEmpty() ? "" : path + "/", glob, found, threads);
+                visitAll(children.sorted().toList(), path.isEmpty() ? "" : path + "/", search, threads);
             }
         }
     }
 
-    private void visitAll(List<Path> children, String folder, Glob glob, Listing found, int threads) {
+    private void visitAll(List<Path> children, String folder, Search search, int threads) {
         Parallel.inSlices(children, threads, 1, slice -> {
             try {
                 for (Path child : slice) {
-                    visit(child, folder + child.getFileName(), glob, found, Math.max(1, threads / children.size()));
+                    visit(child, folder + child.getFileName(), search, Math.max(1, threads / children.size()));
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -203,6 +260,18 @@ public final class FolderStore implements Store {
             return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public boolean has(String path) {
+        try {
+            return attributesOf(confined(Leftovers.folderOf(path)).resolve(Leftovers.nameOf(path)), LinkOption.NOFOLLOW_LINKS)
+                    .isPresent();
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (IOException | UncheckedIOException e) {
+            return true;
         }
     }
 
@@ -276,8 +345,10 @@ public final class FolderStore implements Store {
                 .filter(path -> {
                     try {
                         return writers.write(confined(path));
-                    } catch (IOException gone) {
+                    } catch (NoSuchFileException gone) {
                         return false;
+                    } catch (IOException e) {
+                        throw Failures.of(path, ReckonException.Kind.DATA, new UncheckedIOException(e));
                     }
                 })
                 .collect(Collectors.toSet());

@@ -33,6 +33,10 @@ public final class Glob {
     /** At the start of a name. A folder such as {@code _day=1} is a key. */
     private static final Pattern HIDDEN = Pattern.compile("\\.|_[^/=]*(?:/|\\z)");
 
+    /** Of those, the folders that hold no sender's rows. An underscore alone does not show that. */
+    private static final Pattern NEVER_DATA =
+            Pattern.compile("\\.|_(?:temporary|delta_log|spark_metadata)(?:/|\\z)");
+
     private static final Pattern SPELLED_HIDDEN = Pattern.compile("\\[?[._]");
 
     /** Notes, checksums and markers, which hold no rows. */
@@ -49,7 +53,11 @@ public final class Glob {
     private final String start;
 
     private final Pattern files;
-    private final Pattern withUnderscores;
+
+    /** The same, if no underscore hid a name. That has none itself. */
+    private final @Nullable Glob withUnderscores;
+
+    private final Pattern hidden;
     private final List<Pattern> folders = new ArrayList<>();
     private final boolean isPlain;
     private final boolean anyDepth;
@@ -59,6 +67,20 @@ public final class Glob {
     private final @Nullable NavigableSet<String> only;
 
     private final Predicate<String> excluded;
+
+    /** The exclusions without a wildcard. */
+    private final List<String> plainExclusions;
+
+    /** Its own {@link #start}, and those of the searches in the other folders to which its source is kept. */
+    private final NavigableSet<String> starts;
+
+    /** The paths of the exclusions that have no wildcard, and so must name something. */
+    public static List<String> plainExclusionsOf(Mounts mounts) {
+        return mounts.excluded().stream()
+                .filter(text -> !Wildcards.in(text))
+                .map(text -> String.join("/", namesOf(text)))
+                .toList();
+    }
 
     /** Whether a run leaves out the file at a path, or a folder above it. */
     public static Predicate<String> excludedBy(Mounts mounts) {
@@ -81,41 +103,57 @@ public final class Glob {
     }
 
     public static List<Glob> allOf(SourceSpec spec, NavigableSet<String> only) {
-        return Lists.map(allOf(spec), glob -> new Glob(glob, glob.start, only, glob.excluded));
+        return Lists.map(allOf(spec), glob -> new Glob(glob, glob.start, glob.starts, only, glob.excluded, List.of()));
     }
 
     public static List<Glob> allOf(SourceSpec spec) {
-        return spec.globs().stream().map(text -> new Glob(text, spec)).toList();
+        return spec.globs().stream().map(text -> new Glob(text, spec, true)).toList();
     }
 
-    /** Only its files in this folder, which lies below its {@link #prefix}. */
-    public Glob within(String folder) {
-        return new Glob(this, folder + "/", only, excluded);
+    /** For each of these folders, which lie below its {@link #prefix}, only its files there. One may be a file that it {@link #skipsForItsName}. */
+    public List<Glob> within(List<String> some) {
+        NavigableSet<String> all = new TreeSet<>(Lists.map(some, path -> skipsForItsName(path) ? path : path + "/"));
+        return Lists.map(List.copyOf(all), own -> new Glob(this, own, all, only, excluded, plainExclusions));
     }
 
     /** The same files, by their paths within the place that has them. */
     Glob in(Mounts mounts) {
         Predicate<String> left = excludedBy(mounts);
-        if (!mounts.has(prefix)) {
-            return new Glob(this, start, only, left);
-        }
         String name = mounts.nameOf(prefix);
+        List<String> plain = plainExclusionsOf(mounts).stream()
+                .filter(path -> mounts.nameOf(path).equals(name))
+                .map(mounts::within)
+                .toList();
+        if (!mounts.has(prefix)) {
+            return new Glob(this, start, starts, only, left, plain);
+        }
         String rest = mounts.within(String.join("/", namesOf(text)));
         NavigableSet<String> inside = only == null
                 ? null
                 : new TreeSet<>(below(only, name).stream().map(mounts::within).toList());
         return new Glob(
-                new Glob(rest.isEmpty() ? "." : rest, spec),
+                new Glob(rest.isEmpty() ? "." : rest, spec, true),
                 mounts.within(start),
+                new TreeSet<>(starts.stream().map(mounts::within).toList()),
                 inside,
-                path -> left.test(Mounts.pathOf(name, path)));
+                path -> left.test(Mounts.pathOf(name, path)),
+                plain);
     }
 
     private static SortedSet<String> below(NavigableSet<String> paths, String folder) {
         return paths.subSet(folder + "/", folder + (char) ('/' + 1));
     }
 
-    private Glob(Glob whole, String start, @Nullable NavigableSet<String> only, Predicate<String> excluded) {
+    private Glob(
+            Glob whole,
+            String start,
+            NavigableSet<String> starts,
+            @Nullable NavigableSet<String> only,
+            Predicate<String> excluded,
+            List<String> plainExclusions) {
+        this.starts = starts;
+        this.plainExclusions = plainExclusions;
+        hidden = whole.hidden;
         this.excluded = excluded;
         this.start = start;
         this.only = only;
@@ -130,7 +168,9 @@ public final class Glob {
         entersHiddenFolders = whole.entersHiddenFolders;
     }
 
-    private Glob(String text, SourceSpec spec) {
+    private Glob(String text, SourceSpec spec, boolean hidesUnderscores) {
+        hidden = hidesUnderscores ? HIDDEN : NEVER_DATA;
+        plainExclusions = List.of();
         this.text = text;
         this.spec = spec;
         only = null;
@@ -139,11 +179,12 @@ public final class Glob {
         int plain = (int) names.stream().takeWhile(name -> !Wildcards.in(name)).count();
         prefix = String.join("/", names.subList(0, plain));
         start = prefix;
+        starts = new TreeSet<>(List.of(prefix));
         isPlain = plain == names.size();
         anyDepth = names.contains("**") || isPlain;
-        String visible = "(?!" + HIDDEN + ")";
+        String visible = "(?!" + hidden + ")";
         String anyFolders = "(?:" + visible + "[^/]*/)*";
-        String visibleFile = "(?![._])";
+        String visibleFile = hidesUnderscores ? "(?![._])" : "(?!\\.)";
         String anyFile = anyFolders + visibleFile + "[^/]+";
         StringBuilder regex = new StringBuilder();
         for (int i = 0; i < names.size(); i++) {
@@ -163,7 +204,7 @@ public final class Glob {
             regex.append(names.isEmpty() ? anyFile : "(?:/" + anyFile + ")?");
         }
         files = compile(regex.toString());
-        withUnderscores = compile(regex.toString().replace(visibleFile, ""));
+        withUnderscores = hidesUnderscores ? new Glob(text, spec, false) : null;
         entersHiddenFolders = names.stream().skip(folders.size()).anyMatch(Glob::spellsHidden);
     }
 
@@ -192,20 +233,76 @@ public final class Glob {
     }
 
     public boolean matches(String path) {
+        return matchesUnlessExcluded(path) && !excluded.test(path);
+    }
+
+    boolean matchesUnlessExcluded(String path) {
         return (only == null || only.contains(path))
                 && files.matcher(path).matches()
-                && !excluded.test(path)
                 && !(isForeign(path) && NO_DATA.matcher(path).find());
     }
 
-    /** Whether it would take this file for data, were it not for the underscore with which its name starts. */
+    boolean excludes(String path) {
+        return excluded.test(path);
+    }
+
+    List<String> plainExclusions() {
+        return plainExclusions;
+    }
+
+    /** Those that name this file, or a folder above it. */
+    List<String> plainExclusionsOf(String path) {
+        return Lists.filter(plainExclusions, name -> isOrHolds(name, path));
+    }
+
+    public static boolean isOrHolds(String name, String path) {
+        return path.startsWith(name) && (path.length() == name.length() || path.charAt(name.length()) == '/');
+    }
+
+    /**
+     * Whether no search of its source looks at a file that a list names, and this is the first of those that read the list.
+     *
+     * @param list its path
+     */
+    boolean answersFor(String file, String list) {
+        String nearest = starts.floor(file);
+        return (nearest == null || !file.startsWith(nearest)) && start.equals(starts.ceiling(Leftovers.folderOf(list)));
+    }
+
+    /** Whether it would take this file for data, were it not for an underscore with which its name or a folder's starts. */
     boolean skipsForItsName(String path) {
-        return Leftovers.nameOf(path).startsWith("_")
+        return withUnderscores != null
                 && (namesData(path) || hasEndingOf(path))
                 && !isForeign(path)
-                && withUnderscores.matcher(path).matches()
-                && !excluded.test(path)
-                && !matches(path);
+                && withUnderscores.files.matcher(path).matches()
+                && !files.matcher(path).matches()
+                && !excluded.test(path);
+    }
+
+    /** Whether a file somewhere in this folder could be one that it {@link #skipsForItsName}, though none could match. */
+    boolean maySkipIn(String folder) {
+        return withUnderscores != null
+                && only == null
+                && (folder.startsWith("_") || folder.contains("/_"))
+                && withUnderscores.mayMatchIn(folder)
+                && !mayMatchIn(folder)
+                && !excluded.test(folder);
+    }
+
+    /** Whether a listed file only tells of the others, by a name such as {@code _DONE} or {@code README}. */
+    public static boolean namesAMarker(String path, List<Glob> globs) {
+        String name = Leftovers.nameOf(path);
+        return NO_DATA.matcher(path).find()
+                || ((name.startsWith("_") || name.startsWith("."))
+                        && !namesData(path)
+                        && globs.stream().noneMatch(glob -> glob.hasEndingOf(path)));
+    }
+
+    /** The usual one of its files, with its dot. */
+    String ending() {
+        String name = Leftovers.nameOf(text);
+        int dot = name.indexOf('.', name.lastIndexOf('*') + 1);
+        return isPlain || dot < 0 ? "." + format().name().toLowerCase(Locale.ROOT) : name.substring(dot);
     }
 
     boolean hasEndingOf(String path) {
@@ -263,7 +360,7 @@ public final class Glob {
             boolean open = i < folders.size()
                     ? folders.get(i).matcher(names[i]).matches()
                     : anyDepth
-                            && (entersHiddenFolders || !HIDDEN.matcher(names[i]).lookingAt());
+                            && (entersHiddenFolders || !hidden.matcher(names[i]).lookingAt());
             if (!open) {
                 return false;
             }

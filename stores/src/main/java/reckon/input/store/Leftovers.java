@@ -2,6 +2,7 @@ package reckon.input.store;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ final class Leftovers {
     private final SortedSet<String> begun = new TreeSet<>();
     private final Set<String> finished = new HashSet<>();
     private final String root;
+    private final FoundFiles count;
 
     /** The folders in whose key folders the search starts. A writer of partitions keeps its marks at the top. */
     private final List<String> tops = new ArrayList<>();
@@ -61,7 +63,8 @@ final class Leftovers {
     private final SortedMap<String, String> transactions = new TreeMap<>();
 
     /** @param root where the store's paths start */
-    Leftovers(Store store, Glob glob, String root) {
+    Leftovers(Store store, Glob glob, String root, FoundFiles count) {
+        this.count = count;
         this.glob = glob;
         this.store = store;
         this.root = "/" + root + "/";
@@ -106,6 +109,7 @@ final class Leftovers {
         } else if (nameOf(path).equals("_SUCCESS")) {
             finished.add(folderOf(path));
         } else if (glob.skipsForItsName(path)) {
+            count.add(path, glob);
             skipped.add(path);
         }
     }
@@ -115,22 +119,27 @@ final class Leftovers {
         BiConsumer<String, String> report =
                 (path, text) -> onLacking.accept(new Unreadable(path, DATA, text, true, false));
         for (String folder : begun) {
-            if (!finished.contains(folder) && (glob.searches(folder) || tops.contains(folder))) {
+            if (!finished.contains(folder) && !glob.excludes(folder) && (glob.searches(folder) || tops.contains(folder))) {
                 report.accept(
                         folder + "_temporary",
                         folder + "_temporary has no _SUCCESS beside it, so its writer has not finished."
                                 + " Wait for the writer. If it has failed, delete _temporary and deliver all files again.");
             }
         }
-        for (String file : skipped) {
-            if (store.find(file).isPresent()) {
-                report.accept(
-                        file,
-                        ("'%s' would skip %s, since its name starts with _. To read it, rename it or list its path too."
-                                        + " To leave it out, move it away or begin the glob's last name with [!_], as in [!_]*.%s.")
-                                .formatted(glob, file, file.substring(file.lastIndexOf('.') + 1)));
-            }
+        for (Optional<Store.Entry> found : Parallel.map(
+                List.copyOf(skipped), store.parallelism(), file -> Failures.reading(file, () -> store.find(file)))) {
+            found.map(Store.Entry::path).ifPresent(file -> report.accept(file, whySkipped(file)));
         }
+    }
+
+    private String whySkipped(String file) {
+        return nameOf(file).startsWith("_")
+                ? ("'%s' would skip %s, since its name starts with _. To read it, rename it or list its path too."
+                                + " To leave it out, move it away or begin the glob's last name with [!_], as in [!_]*.%s.")
+                        .formatted(glob, file, file.substring(file.lastIndexOf('.') + 1))
+                : ("'%s' would skip %s, since the name of a folder starts with _. To read it, rename that folder or list its"
+                                + " path too. To leave it out, move it away or give --exclude with that folder.")
+                        .formatted(glob, file);
     }
 
     void refuseAmong(Collection<String> files) {

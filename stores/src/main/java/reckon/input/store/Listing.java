@@ -32,8 +32,6 @@ final class Listing {
     /** Its partitions have any names, as {@code 2027/01/04}. */
     private static final TableFormat HUDI = new TableFormat("a Hudi table", ".hoodie/", Pattern.compile(""));
 
-    private static final int HUDI_LEVELS = 4;
-
     /** The one that writes CSV too. */
     private static final TableFormat SPARK_STREAM =
             new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile(""));
@@ -69,8 +67,8 @@ final class Listing {
     /** @param root where the store's paths start */
     Listing(Store store, Glob glob, String root, FoundFiles count) {
         this.count = count;
-        this.leftovers = new Leftovers(store, glob, root);
-        this.checksums = new ChecksumFiles(store, glob);
+        this.leftovers = new Leftovers(store, glob, root, count);
+        this.checksums = new ChecksumFiles(store, glob, root, count);
         this.root = root;
         this.glob = glob;
         outside = Lists.join(leftovers.outside(), checksums.outside());
@@ -132,6 +130,9 @@ final class Listing {
         found.values().removeIf(this::marksFolder);
         Parallel.inSlices(outside, threads, 1, paths -> paths.forEach(explore));
         checksums.addTo(found);
+        if (!glob.isSettled()) {
+            checksums.reportUnclear(onForeign);
+        }
         // A file that is named in full is the user's own choice.
         if (!found.containsKey(glob.prefix()) && !glob.isSettled()) {
             refuseTables(explore, threads);
@@ -139,6 +140,8 @@ final class Listing {
             leftovers.reportLacking(onForeign);
             checksums.reportMissing(found, onForeign);
         }
+        found.values()
+                .removeIf(entry -> !entry.origin().target().isEmpty() && glob.excludes(entry.origin().target()));
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
             String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))
@@ -195,7 +198,6 @@ final class Listing {
         SortedSet<String> all = new TreeSet<>(folders);
         long levels = Stream.of(root.split("/"))
                 .filter(name -> !name.isEmpty())
-                .limit(HUDI_LEVELS)
                 .count();
         IntStream.rangeClosed(1, (int) levels).forEach(level -> all.add(UP.repeat(level)));
         return all;

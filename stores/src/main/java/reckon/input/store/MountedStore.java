@@ -67,12 +67,18 @@ final class MountedStore implements Store {
                 Lists.map(level.inner(), inner -> outside(name, inner)),
                 level.file() == null ? null : outside(name, level.file()),
                 level.hasLink(),
+                Lists.map(level.hidden(), hidden -> outside(name, hidden)),
                 level.failure());
     }
 
     @Override
     public Optional<Entry> find(String path) {
         return storeOf(path).find(mounts.within(path)).map(entry -> outside(mounts.nameOf(path), entry));
+    }
+
+    @Override
+    public boolean has(String path) {
+        return mounts.within(path).isEmpty() || storeOf(path).has(mounts.within(path));
     }
 
     @Override

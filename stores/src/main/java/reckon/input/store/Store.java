@@ -49,22 +49,25 @@ public interface Store {
      * @param inner the folders in it, sorted, unless it has a file
      * @param file one that lies right in it
      * @param hasLink whether one of those folders is a link
+     * @param hidden the files and folders in it that the glob passes over for an underscore, but that may hold rows
      * @param failure why it is not known what the folder holds. That matters only to a run which needs to know.
      */
     record Level(
             List<String> inner,
             @Nullable String file,
             boolean hasLink,
+            List<String> hidden,
             @Nullable UncheckedIOException failure) {
         static final Level EMPTY = new Level(List.of(), null, false);
 
         public Level(List<String> inner, @Nullable String file, boolean hasLink) {
-            this(inner, file, hasLink, null);
+            this(inner, file, hasLink, List.of(), null);
         }
 
         /** @param paths of all that the folder holds, those of folders with a slash at their end */
         static Level of(Glob glob, Iterator<String> paths) {
             List<String> inner = new ArrayList<>();
+            List<String> hidden = new ArrayList<>();
             while (paths.hasNext()) {
                 String path = paths.next();
                 String folder = path.substring(0, path.length() - 1);
@@ -72,9 +75,11 @@ public interface Store {
                     return new Level(List.of(), path, false);
                 } else if (path.endsWith("/") && glob.mayMatchIn(folder)) {
                     inner.add(folder);
+                } else if (path.endsWith("/") ? glob.maySkipIn(folder) : glob.skipsForItsName(path)) {
+                    hidden.add(path.endsWith("/") ? folder : path);
                 }
             }
-            return new Level(inner.stream().sorted().toList(), null, false);
+            return new Level(inner.stream().sorted().toList(), null, false, hidden, null);
         }
 
         /** None if it holds anything but folders with keys. Two names may lead to one folder, which only a whole listing can judge. */
@@ -115,6 +120,9 @@ public interface Store {
 
     /** The file of exactly this path. */
     Optional<Entry> find(String path);
+
+    /** Whether anything has this path: a file, a folder or a link. What gives another error than that it is not there has it. */
+    boolean has(String path);
 
     /** An entry of another machine's listing, with its place here. Throws {@link Failures.Changed} if that is another file. */
     default Entry locate(Entry listed) {

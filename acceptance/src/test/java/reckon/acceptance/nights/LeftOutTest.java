@@ -1,0 +1,136 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
+
+/** What was listed or delivered is billed, excluded by name, or refused. */
+@ExtendWith(Office.Opener.class)
+class LeftOutTest {
+    private static final String IDS = "CREATE TABLE ids AS SELECT id FROM read_csv('in/**/*.csv'%s) %s;";
+    private static final String ALL = IDS.formatted("", "");
+
+    private final Office office;
+    private int runs;
+
+    LeftOutTest(Office office) {
+        this.office = office;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", columns = {id: 'BIGINT'}"})
+    void aListedFileIsMissingUnlessAFilterRulesItsFolderOut(String options) throws IOException {
+        write("in/day=1/depot=kiel/a.csv", 1);
+        write("in/day=2/depot=kiel/a.csv", 1);
+        list("in/day=1/depot=kiel/a.csv", "in/day=2/depot=kiel/a.csv", "in/day=2/depot=kiel/b.csv", "in/day=3/depot=ulm/a.csv");
+        assertThat(billed(IDS.formatted(options, "WHERE day = 1"))).containsExactly("1");
+        assertThat(refusal(IDS.formatted(options, "WHERE day = 2"))).contains("in/day=2/depot=kiel/b.csv is missing");
+        for (String filter : List.of("WHERE day IN (1, 3)", "WHERE day = 3", "WHERE day = 1 OR depot = 'ulm'")) {
+            assertThat(refusal(IDS.formatted(options, filter))).contains("in/day=3/depot=ulm/a.csv is missing");
+        }
+        assertThat(billed(IDS.formatted(options, "WHERE day IN (1, 3)"), "exclude", List.of("in/day=3")))
+                .containsExactly("1");
+        assertThat(billed(IDS.formatted(options, "WHERE day = 2"), "exclude", List.of("SHA256SUMS")))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in/_late/day=1/b.csv", "in/_b.csv"})
+    void anUnderscoreHidesNothingBesideFoldersThatAreRuledOut(String late) throws IOException {
+        write("in/day=1/a.csv", 1);
+        write("in/day=2/a.csv", 2);
+        write(late, 3);
+        write("in/_logs/job.txt", 4);
+        String sql = IDS.formatted(", columns = {id: 'BIGINT'}", "WHERE day = 1");
+        assertThat(refusal(sql)).contains("would skip " + late);
+        assertThat(refusal(sql, "input", office.copyToS3())).contains("would skip " + late);
+        assertThat(office.publish("pruned", sql, "exclude", List.of(late)).path("input_files").asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void anExclusionWithoutAWildcardMustNameSomething() throws IOException {
+        write("in/kiel/a.csv", 1);
+        write("in/ulm/b.csv", 2);
+        for (String input : List.of(office.input.toString(), office.copyToS3())) {
+            for (String misspelt : List.of("in/ulm/b.cs", "b.csv", "in/ul", "in/kiel/a.csv/b")) {
+                assertThat(refusal(ALL, "input", input, "exclude", List.of(misspelt)))
+                        .contains("--exclude names " + misspelt);
+            }
+            assertThat(billed(ALL, "input", input, "exclude", List.of("./in/ulm/", "**/*_resend*")))
+                    .containsExactly("1");
+        }
+        assertThat(billed(ALL, "exclude", List.of("in/bonn"), "expect", expected("in/kiel/a.csv", "in/ulm/b.csv", "in/bonn/c.csv")))
+                .containsExactly("1", "2");
+
+        office.publish("repeated", ALL, "exclude", List.of("in/ulm/b.csv"));
+        office.remove("in/ulm");
+        office.publish("repeated", ALL, "exclude", List.of("in/ulm/b.csv"));
+    }
+
+    @Test
+    void anExclusionHoldsUnderEveryNameOfAFile() throws IOException {
+        write("in/kiel/a.csv", 1);
+        write("in/ulm/b.csv", 2);
+        Files.createSymbolicLink(office.input.resolve("in/ulm/latest.csv"), Path.of("b.csv"));
+        Files.createSymbolicLink(office.input.resolve("in/current"), Path.of("ulm"));
+        Files.createSymbolicLink(office.input.resolve("tonight.csv"), Path.of("in/ulm/b.csv"));
+        assertThat(billed(ALL, "exclude", List.of("in/ulm/b.csv"))).containsExactly("1");
+        assertThat(billed(ALL, "exclude", List.of("in/ulm"))).containsExactly("1");
+        for (String link : List.of("in/ulm/latest.csv", "in/current", "in/current/b.csv", "**/latest.*", "tonight.csv")) {
+            assertThat(refusal(ALL, "exclude", List.of(link))).contains("is the same file", "in/ulm");
+            assertThat(billed(ALL, "exclude", List.of(link, "in/ulm/b.csv"))).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aListedFileMustReachAnOutputOrACheck() throws IOException {
+        write("in/a.csv", 1);
+        write("south/b.csv", 2);
+        Object list = expected("in/a.csv", "south/b.csv");
+        String view = "CREATE VIEW south AS FROM read_csv('south/*.csv');";
+        assertThat(refusal(view + ALL, "expect", list)).contains("south/b.csv would not be read");
+        assertThat(billed(view + ALL + "SELECT error('negative') FROM south WHERE id < 0;", "expect", list))
+                .containsExactly("1");
+        assertThat(billed(ALL, "expect", list, "exclude", List.of("south"))).containsExactly("1");
+    }
+
+    private void write(String path, int id) throws IOException {
+        Path file = office.input.resolve(path);
+        Files.createDirectories(file.getParent());
+        Files.setLastModifiedTime(Files.writeString(file, "id\n" + id + "\n"), FileTime.fromMillis(0));
+    }
+
+    private void list(String... paths) throws IOException {
+        Files.writeString(
+                office.input.resolve("SHA256SUMS"),
+                Stream.of(paths)
+                        .map(path -> DigestUtils.sha256Hex("id\n1\n") + "  " + path + "\n")
+                        .collect(Collectors.joining()));
+    }
+
+    private List<String> billed(String sql, Object... fields) {
+        return RunningCluster.table(office.publish("run-" + runs++, sql, fields), "ids");
+    }
+
+    private String refusal(String sql, Object... fields) {
+        return office.refusal("run-" + runs++, sql, fields);
+    }
+
+    private static List<Map<String, String>> expected(String... paths) {
+        return Stream.of(paths).map(path -> Map.of("path", path)).toList();
+    }
+}

@@ -1,0 +1,87 @@
+package reckon.input.store;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * Where the excluded names of a folder lead. Whoever excludes a link may mean its rows, or only their second name, so a run
+ * that would still read them is refused. Any thread may call it.
+ */
+final class ExcludedLinks {
+    private final Path root;
+
+    /** By the path under the root to which it leads, an excluded name. */
+    private final Map<String, String> names = new ConcurrentHashMap<>();
+
+    /** @param root without links */
+    ExcludedLinks(Path root) {
+        this.root = root;
+    }
+
+    /** A name that cannot be followed leads to nothing that the run could read, and excluding it is the way past it. */
+    void follow(String excluded) {
+        try {
+            Path named = root.resolve(excluded);
+            Path real = named.toRealPath();
+            if (real.startsWith(root) && !named.startsWith(real)) {
+                names.merge(root.relativize(real).toString(), excluded, (one, other) -> one.compareTo(other) < 0 ? one : other);
+            }
+        } catch (IOException leadsNowhere) {
+            // See above.
+        }
+    }
+
+    /** The same, and for all links in a folder of that name. */
+    void followAllIn(String excluded) throws IOException {
+        follow(excluded);
+        Files.walkFileTree(root.resolve(excluded), new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (attributes.isSymbolicLink()) {
+                    follow(root.relativize(file).toString());
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) {
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path folder, IOException failure) {
+                return FileVisitResult.CONTINUE;
+            }
+        });
+    }
+
+    /** The report has a path that no glob matches, as those of {@link Leftovers} have. */
+    void reportAmong(Collection<Store.Entry> read, Consumer<Unreadable> onRead) {
+        if (names.isEmpty()) {
+            return;
+        }
+        for (Store.Entry file : read) {
+            String real = file.origin().target().isEmpty() ? file.path() : file.origin().target();
+            for (int end = real.length(); end > 0; end = real.lastIndexOf('/', end - 1)) {
+                String name = names.get(real.substring(0, end));
+                if (name != null) {
+                    String refusal = ("--exclude leaves out %s, but %s is the same file, and would be read. To leave its rows out,"
+                                    + " exclude %s too. To read them once, drop the exclusion, and remove the link or choose the files with a glob.")
+                            .formatted(name + real.substring(end), file.path(), real.substring(0, end));
+                    onRead.accept(new Unreadable(name + "/", DATA, refusal, true, false));
+                    return;
+                }
+            }
+        }
+    }
+}
