@@ -97,6 +97,26 @@ abstract class ScanCases {
                 .isEqualTo(LAKE.readers.spark("SELECT * FROM lake.db." + table));
     }
 
+    @Test
+    void anExclusionLeavesOutFilesOfRowsAndNoOthers() {
+        spark("depots", """
+                CREATE TABLE @ (id INT, depot STRING) PARTITIONED BY (depot) TBLPROPERTIES (%s);
+                INSERT INTO @ SELECT id, if(id < 10, 'kiel', 'ulm') FROM range(20);
+                DELETE FROM @ WHERE id = 3""".formatted(MERGE_ON_READ));
+        String sql = "CREATE TABLE kept AS FROM iceberg_scan('db/depots')";
+        LAKE.folder
+                .run("without-ulm", sql, LAKE.tables(), "--exclude=db/depots/data/depot=ulm")
+                .expect(0);
+        assertThat(LAKE.rowsOf(LAKE.folder.filesOf(List.of("without-ulm")), "kept"))
+                .hasSize(9)
+                .isEqualTo(LAKE.readers.spark("SELECT * FROM lake.db.depots WHERE depot = 'kiel'"));
+        assertThat(LAKE.folder
+                        .run("without-deletes", sql, LAKE.tables(), "--exclude=**/*-deletes.parquet")
+                        .expect(2)
+                        .err())
+                .contains("-deletes.parquet", "Exclude only files of rows");
+    }
+
     static List<Path> filesOf(String table) {
         return FileUtils.listFiles(LAKE.tables().resolve("db/" + table).toFile(), null, true).stream()
                 .filter(file -> !file.isHidden())

@@ -89,6 +89,22 @@ class UnplannedRunsTest {
         assertThat(reader.path("error").asString("")).contains("fees/day=11/a.parquet has changed or gone");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 11})
+    void andAListedOneThatHadNotComeUnlessItIsRuledOut(int day) throws IOException {
+        office.write("fees/day=10/a.parquet", FEE);
+        String listed = "fees/day=" + day + "/a.parquet";
+        Files.writeString(office.input.resolve("SHA256SUMS"), "0".repeat(64) + "  " + listed + "\n");
+
+        JsonNode reader = behindTheFirstNight(FEES, () -> office.write(listed, FEE));
+
+        if (day == 1) {
+            assertThat(RunningCluster.table(reader, "total")).containsExactly("5");
+        } else {
+            assertThat(reader.path("error").asString("")).contains(listed + " was missing");
+        }
+    }
+
     @Test
     void foldersThatItRulesOutOrThatComeLaterHaveNoSay() throws IOException {
         for (int day : List.of(1, 2, 3, 10)) {
