@@ -73,6 +73,9 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Reading a bucket](reading-a-bucket.md)
 - [JSON lines and Avro](json-and-avro.md)
 - [Leaving files out](leaving-files-out.md)
+- [Checks that read the pinned version](checks-read-the-pinned-version.md)
+- [The bounds of the guards on input](bounds-of-the-guards.md)
+- [What was listed is billed, excluded or refused](listed-is-billed-or-refused.md)
 - [Stored rows and facts, as built](stored-rows.md)
 - [Preparing](preparing.md)
 - [The hard night, prepared](piles.md)

@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.coordinator.planning.MissingFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.coordinator.planning.FolderPruning;
+import reckon.coordinator.planning.MissingFiles;
 import reckon.coordinator.planning.Planning;
 import reckon.coordinator.planning.PublishedView;
 import reckon.coordinator.planning.StandingClaims;

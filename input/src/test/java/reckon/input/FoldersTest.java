@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import reckon.plan.Mounts;
-import reckon.input.store.Unreadable;
-import java.util.ArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,8 +23,10 @@ import reckon.input.store.FolderStore;
 import reckon.input.store.FoundFiles;
 import reckon.input.store.Glob;
 import reckon.input.store.Store;
+import reckon.input.store.Unreadable;
 import reckon.plan.Expr;
 import reckon.plan.Format;
+import reckon.plan.Mounts;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Type;
@@ -174,7 +174,8 @@ class FoldersTest extends InputFixture {
         // A name that is too long gives another error than that nothing is there, as a dead mount does.
         Files.createSymbolicLink(depots.resolve("ulm"), Path.of("x".repeat(300)));
         assertThatThrownBy(() -> list(store, Format.CSV, "depots/*/*.csv")).hasMessageContaining("depots/ulm");
-        Store without = Store.at(new Mounts(input.root.toString(), new TreeMap<>(), List.of("depots/ulm")).root(), false);
+        Store without =
+                Store.at(new Mounts(input.root.toString(), new TreeMap<>(), List.of("depots/ulm")).root(), false);
         assertThat(list(without, Format.CSV, "depots/*/*.csv")).containsExactly("depots/kiel/a.csv");
 
         Files.createSymbolicLink(input.root.resolve("SHA256SUMS"), Path.of("x".repeat(300)));

@@ -35,7 +35,11 @@ class LeftOutTest {
     void aListedFileIsMissingUnlessAFilterRulesItsFolderOut(String options) throws IOException {
         write("in/day=1/depot=kiel/a.csv", 1);
         write("in/day=2/depot=kiel/a.csv", 1);
-        list("in/day=1/depot=kiel/a.csv", "in/day=2/depot=kiel/a.csv", "in/day=2/depot=kiel/b.csv", "in/day=3/depot=ulm/a.csv");
+        list(
+                "in/day=1/depot=kiel/a.csv",
+                "in/day=2/depot=kiel/a.csv",
+                "in/day=2/depot=kiel/b.csv",
+                "in/day=3/depot=ulm/a.csv");
         assertThat(billed(IDS.formatted(options, "WHERE day = 1"))).containsExactly("1");
         assertThat(refusal(IDS.formatted(options, "WHERE day = 2"))).contains("in/day=2/depot=kiel/b.csv is missing");
         for (String filter : List.of("WHERE day IN (1, 3)", "WHERE day = 3", "WHERE day = 1 OR depot = 'ulm'")) {
@@ -57,7 +61,9 @@ class LeftOutTest {
         String sql = IDS.formatted(", columns = {id: 'BIGINT'}", "WHERE day = 1");
         assertThat(refusal(sql)).contains("would skip " + late);
         assertThat(refusal(sql, "input", office.copyToS3())).contains("would skip " + late);
-        assertThat(office.publish("pruned", sql, "exclude", List.of(late)).path("input_files").asInt())
+        assertThat(office.publish("pruned", sql, "exclude", List.of(late))
+                        .path("input_files")
+                        .asInt())
                 .isEqualTo(1);
     }
 
@@ -73,7 +79,12 @@ class LeftOutTest {
             assertThat(billed(ALL, "input", input, "exclude", List.of("./in/ulm/", "**/*_resend*")))
                     .containsExactly("1");
         }
-        assertThat(billed(ALL, "exclude", List.of("in/bonn"), "expect", expected("in/kiel/a.csv", "in/ulm/b.csv", "in/bonn/c.csv")))
+        assertThat(billed(
+                        ALL,
+                        "exclude",
+                        List.of("in/bonn"),
+                        "expect",
+                        expected("in/kiel/a.csv", "in/ulm/b.csv", "in/bonn/c.csv")))
                 .containsExactly("1", "2");
 
         office.publish("repeated", ALL, "exclude", List.of("in/ulm/b.csv"));
@@ -90,7 +101,8 @@ class LeftOutTest {
         Files.createSymbolicLink(office.input.resolve("tonight.csv"), Path.of("in/ulm/b.csv"));
         assertThat(billed(ALL, "exclude", List.of("in/ulm/b.csv"))).containsExactly("1");
         assertThat(billed(ALL, "exclude", List.of("in/ulm"))).containsExactly("1");
-        for (String link : List.of("in/ulm/latest.csv", "in/current", "in/current/b.csv", "**/latest.*", "tonight.csv")) {
+        for (String link :
+                List.of("in/ulm/latest.csv", "in/current", "in/current/b.csv", "**/latest.*", "tonight.csv")) {
             assertThat(refusal(ALL, "exclude", List.of(link))).contains("is the same file", "in/ulm");
             assertThat(billed(ALL, "exclude", List.of(link, "in/ulm/b.csv"))).containsExactly("1");
         }

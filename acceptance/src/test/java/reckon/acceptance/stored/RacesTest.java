@@ -1,7 +1,5 @@
 package reckon.acceptance.stored;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -90,15 +90,20 @@ final class SteppedNight implements RemoteSite, AutoCloseable {
      */
     String bill(String root, String format, Stored stored, List<ExpectedFile> list, Runnable steps)
             throws SQLException {
-        String sql = "CREATE TABLE bills AS SELECT depot, sum(cents) AS cents FROM 'events/*.%s' WHERE kind = 0 GROUP BY depot;"
-                .formatted(format);
+        String sql =
+                "CREATE TABLE bills AS SELECT depot, sum(cents) AS cents FROM 'events/*.%s' WHERE kind = 0 GROUP BY depot;"
+                        .formatted(format);
         shelf = stored == Stored.NOTHING ? Shelf.none() : new MemoryShelves().shelf(Scope.of("", "UTC"));
         store(root, sql, stored);
         onStep = steps;
         steps.run();
         InputSite spread = new SpreadSite(site, new TreeMap<>(Map.of("worker", this))).remembering(shelf);
         Pipeline admitted = Planning.with(
-                ApiJson.MAPPER.convertValue(list.isEmpty() ? Map.of("sql", sql, "input", root) : Map.of("sql", sql, "input", root, "expect", list), PipelineRequest.class),
+                ApiJson.MAPPER.convertValue(
+                        list.isEmpty()
+                                ? Map.of("sql", sql, "input", root)
+                                : Map.of("sql", sql, "input", root, "expect", list),
+                        PipelineRequest.class),
                 Instant.EPOCH,
                 Catalog.shared(spread, root, scratch.toString()),
                 spread,
@@ -108,12 +113,14 @@ final class SteppedNight implements RemoteSite, AutoCloseable {
         steps.run();
         Path out = scratch.resolve("out-" + outputs++);
         List<Scanned> scans = run(root, admitted, stored, out);
-        reusedFiles += scans.stream().mapToInt(scan -> scan.reusedFiles().size()).sum();
+        reusedFiles +=
+                scans.stream().mapToInt(scan -> scan.reusedFiles().size()).sum();
         steps.run();
         var _ = InputVersions.recordOf(new InputFiles(root, spread, new TreeMap<>()), admitted.sources(), list, scans);
         try (Statement statement = database.createStatement();
-                ResultSet bills = statement.executeQuery("SELECT string_agg(depot || '=' || cents, ' ' ORDER BY depot) FROM "
-                        + Sql.literal(out + "/**/*.parquet"))) {
+                ResultSet bills =
+                        statement.executeQuery("SELECT string_agg(depot || '=' || cents, ' ' ORDER BY depot) FROM "
+                                + Sql.literal(out + "/**/*.parquet"))) {
             bills.next();
             return bills.getString(1);
         }
@@ -124,12 +131,14 @@ final class SteppedNight implements RemoteSite, AutoCloseable {
             return;
         }
         try (Catalog catalog = Catalog.shared(site, root, scratch.toString())) {
-            Pipeline bound = Binder.bind("pipeline", sql, new BindSettings(Map.of(), Instant.EPOCH, "UTC"), catalog::pin);
+            Pipeline bound =
+                    Binder.bind("pipeline", sql, new BindSettings(Map.of(), Instant.EPOCH, "UTC"), catalog::pin);
             if (stored == Stored.CHECKPOINTS) {
                 var _ = run(root, bound, stored, scratch.resolve("out-" + outputs++));
             } else {
                 Source source = Rewriter.withStableScans(bound).sources().getFirst();
-                List<Integer> all = IntStream.range(0, source.files().size()).boxed().toList();
+                List<Integer> all =
+                        IntStream.range(0, source.files().size()).boxed().toList();
                 var _ = Preparation.store(shelf, root, source, all, Map.of(), scratch, 1 << 28, () -> false);
             }
         }
@@ -140,9 +149,11 @@ final class SteppedNight implements RemoteSite, AutoCloseable {
         if (stored == Stored.ROWS) {
             pipeline = pipeline.withSources(Lists.map(
                     pipeline.sources(),
-                    source -> source.withHints(StoredFiles.find(shelf, root, source).hints())));
+                    source -> source.withHints(
+                            StoredFiles.find(shelf, root, source).hints())));
         }
-        StagePlan plan = Planner.plan(pipeline, Statistics.NONE, PlanOptions.defaults(CLUSTER).withRowsPerTask(700))
+        StagePlan plan = Planner.plan(
+                        pipeline, Statistics.NONE, PlanOptions.defaults(CLUSTER).withRowsPerTask(700))
                 .plan();
         LocalExecution.Shortcut shortcut = stored == Stored.CHECKPOINTS
                 ? new Checkpoints(shelf, plan, root, scratch, _ -> restoredTasks.incrementAndGet())

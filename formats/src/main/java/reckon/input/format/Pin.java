@@ -2,7 +2,6 @@ package reckon.input.format;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;

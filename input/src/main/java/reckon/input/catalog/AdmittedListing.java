@@ -1,8 +1,5 @@
 package reckon.input.catalog;
 
-import reckon.plan.SourceSpec;
-import reckon.input.store.Unreadable;
-import reckon.input.store.Glob;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 import reckon.input.folders.KeyFolders;
 import reckon.input.format.AgreedFile;
 import reckon.input.store.Fingerprint;
+import reckon.input.store.Glob;
+import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
 
 /**
  * All that a pipeline's paths matched when it was admitted without a plan. Which of these files it reads is known only once it
@@ -102,7 +102,8 @@ public record AdmittedListing(List<File> files, SortedMap<String, String> tables
                 .map(file -> new Unreadable(
                         file.path,
                         ReckonException.Kind.DATA,
-                        file.path + " was missing when the run was admitted, though its checksum was there. Repeat the command when it has come.",
+                        file.path
+                                + " was missing when the run was admitted, though its checksum was there. Repeat the command when it has come.",
                         true,
                         false,
                         true))

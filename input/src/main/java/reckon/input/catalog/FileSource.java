@@ -118,7 +118,8 @@ public final class FileSource implements RunSource {
             return survey.files().isEmpty()
                     && survey.unreadable().stream()
                             .noneMatch(file -> file.path().isEmpty()
-                                    || (!file.isAbsent() && globs.stream().anyMatch(glob -> glob.matches(file.path()))));
+                                    || (!file.isAbsent()
+                                            && globs.stream().anyMatch(glob -> glob.matches(file.path()))));
         }
     }
 

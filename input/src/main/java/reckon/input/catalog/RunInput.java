@@ -2,12 +2,8 @@ package reckon.input.catalog;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
-import reckon.input.delivery.Delivery;
-import reckon.input.format.FolderKeys;
-import reckon.input.store.Unreadable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -17,16 +13,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
+import reckon.input.delivery.Delivery;
 import reckon.input.folders.KeyFolders;
 import reckon.input.format.AgreedFile;
 import reckon.input.format.FaultyFiles;
 import reckon.input.format.FaultyFiles.Fault;
+import reckon.input.format.FolderKeys;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
@@ -34,6 +33,7 @@ import reckon.input.site.InputSite;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Machines;
 import reckon.input.store.Glob;
+import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
@@ -216,7 +216,9 @@ public final class RunInput {
             for (Unreadable file : survey.unreadable()) {
                 if (file.isAbsent() && excluded.test(file.path())) {
                     leftOut.add(file.path());
-                } else if (file.isAbsent() && !found.isEmpty() && !FolderKeys.keysOf(file.path()).isEmpty()) {
+                } else if (file.isAbsent()
+                        && !found.isEmpty()
+                        && !FolderKeys.keysOf(file.path()).isEmpty()) {
                     keyed.put(file.path(), file);
                 } else {
                     others.add(file);
@@ -233,8 +235,8 @@ public final class RunInput {
 
     /** Those in key folders, after the source has been pinned or listed. A run that exists must have its repeat answered. */
     public synchronized List<Unreadable> absentFrom(SourceSpec spec) {
-        List<Unreadable> all = admitted.map(first -> first.absentFrom(spec))
-                .orElseGet(() -> absent.getOrDefault(spec, List.of()));
+        List<Unreadable> all =
+                admitted.map(first -> first.absentFrom(spec)).orElseGet(() -> absent.getOrDefault(spec, List.of()));
         return all.isEmpty() || (admitted.isEmpty() && runExists()) ? List.of() : all;
     }
 
@@ -253,7 +255,8 @@ public final class RunInput {
                     USAGE,
                     ("--exclude names %s, but nothing under %s has that path, and no list names it. Give the whole path, relative to"
                                     + " --input. If the file is gone, drop the option, and if it comes only on some nights, use a wildcard.")
-                            .formatted(String.join(" and ", idle), Mounts.of(input).input()));
+                            .formatted(
+                                    String.join(" and ", idle), Mounts.of(input).input()));
         }
     }
 
@@ -279,8 +282,8 @@ public final class RunInput {
         Predicate<Unreadable> isEvidence = file -> file.isAbsent()
                 || (!file.path().isEmpty() && globs.stream().noneMatch(glob -> glob.matches(file.path())));
         SortedMap<String, Survey> again = new TreeMap<>(survey(request.keptTo(listed)));
-        bySite.forEach((site, first) ->
-                again.computeIfPresent(site, (_, second) -> second.after(Lists.filter(first.unreadable(), isEvidence))));
+        bySite.forEach((site, first) -> again.computeIfPresent(
+                site, (_, second) -> second.after(Lists.filter(first.unreadable(), isEvidence))));
         return again;
     }
 

@@ -222,7 +222,11 @@ public final class Copies {
                 .reduce(START_BYTES, Math::min);
         Map<String, List<Start>> starts =
                 input.startsOf(family.stream().collect(Collectors.toMap(file -> file, _ -> List.of(shortest))));
-        return groupsOf(family, file -> Objects.requireNonNull(starts.get(file.path())).getFirst().digest())
+        return groupsOf(
+                        family,
+                        file -> Objects.requireNonNull(starts.get(file.path()))
+                                .getFirst()
+                                .digest())
                 .toList();
     }
 

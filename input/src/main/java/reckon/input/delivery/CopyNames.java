@@ -1,7 +1,5 @@
 package reckon.input.delivery;
 
-import reckon.plan.ReckonException;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -14,8 +12,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reckon.input.store.Glob;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 
 /** Finds the files of one source whose names suggest that one is a copy of the other. */
@@ -71,8 +71,7 @@ final class CopyNames {
                 for (int at = 0; lengths.get(words.size() - added) && at + added <= words.size(); at++) {
                     String rest =
                             String.join(" ", Lists.join(words.subList(0, at), words.subList(at + added, words.size())));
-                    byWords.getOrDefault(rest, List.of())
-                            .forEach(original -> pairs.add(new Pair(original, file)));
+                    byWords.getOrDefault(rest, List.of()).forEach(original -> pairs.add(new Pair(original, file)));
                 }
             }
         }
@@ -89,7 +88,11 @@ final class CopyNames {
                     ReckonException.Kind.DATA,
                     ("%d files, such as %s and %s, are named as copies of one another and begin alike. No more than %d can be"
                                     + " compared. Remove the copies, or give the files names of their own.")
-                            .formatted(family.size(), family.getFirst().path(), family.getLast().path(), MOST_ALIKE));
+                            .formatted(
+                                    family.size(),
+                                    family.getFirst().path(),
+                                    family.getLast().path(),
+                                    MOST_ALIKE));
         }
         family.sort(Comparator.comparingLong(PinnedFile::bytes).thenComparing(PinnedFile::fingerprint));
         for (int i = 0; i < family.size(); i++) {

@@ -3,9 +3,6 @@ package reckon.input.delivery;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
-import reckon.input.site.InputSite.SurveyRequest;
-import reckon.plan.FileRead;
-import java.util.Set;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -25,10 +23,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
+import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Inspection;
 import reckon.input.site.SpreadSite;
 import reckon.input.store.Glob;
 import reckon.plan.ExpectedFile;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
@@ -125,10 +125,13 @@ public final class Delivery {
             Set<String> large = stamps.paths();
             files.shared().survey(new SurveyRequest(files.root(), source.spec()).keptTo(large)).files().stream()
                     .filter(file -> !file.origin().checksum().isEmpty())
-                    .forEach(file -> checksums.putIfAbsent(file.path(), file.origin().checksum()));
+                    .forEach(file ->
+                            checksums.putIfAbsent(file.path(), file.origin().checksum()));
             List<InputRecord.File> listed = Lists.filter(
                     record.files(),
-                    file -> large.contains(file.path()) && checksums.containsKey(file.path()) && !file.reads().isEmpty());
+                    file -> large.contains(file.path())
+                            && checksums.containsKey(file.path())
+                            && !file.reads().isEmpty());
             new TreeMap<>(files.digestsAsRead(
                             listed,
                             path -> ExpectedFile.algorithmOf(Objects.requireNonNull(checksums.get(path))),
@@ -187,7 +190,8 @@ public final class Delivery {
     public List<String> idleExclusions(Collection<String> named) {
         List<String> open = new ArrayList<>(Glob.plainExclusionsOf(files.mounts()));
         if (!open.isEmpty()) {
-            Set<String> there = files.sizesOf(Lists.distinct(Lists.map(open, path -> path + "/"))).keySet();
+            Set<String> there = files.sizesOf(Lists.distinct(Lists.map(open, path -> path + "/")))
+                    .keySet();
             open.removeIf(path -> path.isEmpty() || there.contains(path + "/"));
             Stream.concat(named.stream(), list.stream().map(file -> plain(file.path())))
                     .forEach(file -> open.removeIf(path -> Glob.isOrHolds(path, file)));
@@ -225,7 +229,8 @@ public final class Delivery {
                     globs.stream().filter(glob -> glob.nearlyMatches(path)).findFirst();
             if (near.isPresent()) {
                 faults.add(path + " would not be read, since '" + near.get() + "' does not match it");
-            } else if (Glob.namesData(path) || (ofAnyEnding && found.getOrDefault(path, -1L) != 0 && !Glob.namesAMarker(path, globs))) {
+            } else if (Glob.namesData(path)
+                    || (ofAnyEnding && found.getOrDefault(path, -1L) != 0 && !Glob.namesAMarker(path, globs))) {
                 faults.add(
                         path
                                 + " would not be read, since no output or check depends on a path that matches it; read it, or leave it out with --exclude");

@@ -2,9 +2,6 @@ package reckon.input.delivery;
 
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
 
-import reckon.plan.Scanned;
-import reckon.plan.Json;
-import reckon.input.format.PinnedVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import reckon.input.format.Pin;
+import reckon.input.format.PinnedVersion;
 import reckon.input.lines.Unpacked;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
@@ -38,9 +36,11 @@ import reckon.input.store.ETags;
 import reckon.input.store.Fingerprint;
 import reckon.input.store.ReadHash;
 import reckon.plan.FileRead;
+import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
+import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.night.InputRecord;
@@ -298,7 +298,14 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         SortedMap<String, PinnedFile> pinned = new TreeMap<>();
         starts.keySet().forEach(file -> pinned.put(file.path(), file));
         List<Wanted> wanted = pinned.values().stream()
-                .map(file -> new Wanted(file.path(), List.of(), "", Objects.requireNonNull(starts.get(file)), false, null, versionOf.apply(file)))
+                .map(file -> new Wanted(
+                        file.path(),
+                        List.of(),
+                        "",
+                        Objects.requireNonNull(starts.get(file)),
+                        false,
+                        null,
+                        versionOf.apply(file)))
                 .toList();
         Map<String, Found> found = readInTurn(wanted, pinned, Map.of());
         requireAnswers(wanted, found);

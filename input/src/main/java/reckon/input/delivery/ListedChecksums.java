@@ -1,6 +1,5 @@
 package reckon.input.delivery;
 
-import reckon.input.format.PinnedVersion;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import reckon.input.facts.VerifiedChecksums;
+import reckon.input.format.PinnedVersion;
 import reckon.input.site.Inspection;
 import reckon.input.site.Inspection.Found;
 import reckon.input.site.Inspection.Wanted;
@@ -57,7 +57,7 @@ final class ListedChecksums {
                         false,
                         new Inspection.Digest(
                                 ExpectedFile.algorithmOf(file.getValue()), sizes.getOrDefault(file.getKey(), 0L)),
- versions.get(file.getKey())))
+                        versions.get(file.getKey())))
                 .toList();
         SortedSet<String> faults = new TreeSet<>();
         files.askEach(

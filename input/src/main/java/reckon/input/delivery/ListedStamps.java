@@ -5,7 +5,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -74,7 +73,8 @@ final class ListedStamps {
     boolean wereReadAsListed(Map<String, List<FileRead>> reads) {
         SortedMap<String, String> read = new TreeMap<>();
         for (PinnedFile file : large) {
-            List<String> stamps = Lists.distinct(Lists.map(reads.getOrDefault(file.path(), List.of()), FileRead::stamp));
+            List<String> stamps =
+                    Lists.distinct(Lists.map(reads.getOrDefault(file.path(), List.of()), FileRead::stamp));
             read.put(file.path(), stamps.size() == 1 ? stamps.getFirst() : FileRead.NO_STAMP);
         }
         return large.isEmpty() || areListed(read);

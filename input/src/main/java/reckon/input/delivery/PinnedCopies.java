@@ -1,16 +1,16 @@
 package reckon.input.delivery;
 
-import reckon.plan.Format;
-import reckon.plan.Lists;
-import reckon.input.format.Pin;
-import reckon.input.format.PinnedVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import reckon.input.format.Pin;
+import reckon.input.format.PinnedVersion;
 import reckon.input.pin.Pins;
 import reckon.input.store.Fingerprint;
+import reckon.plan.Format;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 

@@ -101,6 +101,7 @@ public final class VerifiedChecksums {
 
     private Name nameOf(Asked asked) {
         String path = asked.file().path();
-        return shelf.name(new Verified(mounts.placeOf(path), path, asked.file().fingerprint(), asked.stamp(), asked.checksum()));
+        return shelf.name(
+                new Verified(mounts.placeOf(path), path, asked.file().fingerprint(), asked.stamp(), asked.checksum()));
     }
 }

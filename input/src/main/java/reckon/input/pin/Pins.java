@@ -73,7 +73,8 @@ public final class Pins {
                 : "";
         long stamps = files.stream()
                 .filter(file -> file.file().bytes() > Fingerprint.WHOLE_BYTES)
-                .mapToLong(file -> shareOfStamps(file.file().path(), file.origin().stamp()))
+                .mapToLong(
+                        file -> shareOfStamps(file.file().path(), file.origin().stamp()))
                 .sum();
         // Where only some files lie in such folders, a column that one lacks is its folder's key rather than NULL.
         boolean fillsGaps = options.unionByName()

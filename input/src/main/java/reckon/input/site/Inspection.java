@@ -1,7 +1,5 @@
 package reckon.input.site;
 
-import reckon.input.format.PinnedVersion;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -10,11 +8,13 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Failures;
 import reckon.input.Parallel;
+import reckon.input.format.PinnedVersion;
 import reckon.input.lines.Unpacked;
 import reckon.input.store.ETags;
 import reckon.input.store.Fingerprint;
@@ -136,7 +136,10 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-        check.accept(present.stream().map(Present::entry).filter(entry -> !entry.path().endsWith("/")).toList());
+        check.accept(present.stream()
+                .map(Present::entry)
+                .filter(entry -> !entry.path().endsWith("/"))
+                .toList());
         Set<String> written = store.beingWritten(present.stream()
                 .filter(file -> file.wanted().mayGrow())
                 .map(Present::entry)
@@ -152,7 +155,8 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
 
     private static Optional<Store.Entry> find(Store store, String path) {
         return path.endsWith("/")
-                ? Optional.of(new Store.Entry(path, 0, 0, "")).filter(_ -> store.has(path.substring(0, path.length() - 1)))
+                ? Optional.of(new Store.Entry(path, 0, 0, ""))
+                        .filter(_ -> store.has(path.substring(0, path.length() - 1)))
                 : store.find(path);
     }
 

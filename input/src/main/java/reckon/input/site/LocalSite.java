@@ -29,7 +29,6 @@ import reckon.input.store.Glob;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.input.store.Unreadable;
-import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 

@@ -2,9 +2,6 @@ package reckon.input.table;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import reckon.input.store.Glob;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import reckon.input.Database;
 import reckon.input.delivery.InputFiles;
 import reckon.input.format.AgreedFile;
@@ -28,6 +27,7 @@ import reckon.input.pin.SharedDeletes;
 import reckon.input.pin.TableExtras;
 import reckon.input.pin.TableFile;
 import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.store.Glob;
 import reckon.input.store.Origin;
 import reckon.plan.Expr;
 import reckon.plan.Json;
@@ -51,7 +51,8 @@ public final class TableSource {
     private final Consumer<String> onExcluded;
 
     /** @param onExcluded is told of each file of rows that the run leaves out */
-    public TableSource(SourceSpec spec, Tables tables, InputFiles input, Database database, Consumer<String> onExcluded) {
+    public TableSource(
+            SourceSpec spec, Tables tables, InputFiles input, Database database, Consumer<String> onExcluded) {
         this.onExcluded = onExcluded;
         this.spec = spec;
         this.database = database;

@@ -185,8 +185,7 @@ class IncompleteDeliveryTest extends InputFixture {
 
     @Test
     void aListMayNameOtherFiles() throws IOException {
-        List<String> others =
-                List.of("/sent/rates.pdf", "../old/a.csv", "in/_log.csv", "in/notes.pdf");
+        List<String> others = List.of("/sent/rates.pdf", "../old/a.csv", "in/_log.csv", "in/notes.pdf");
         put("SHA256SUMS", String.join("", Lists.map(others, name -> SHA + "  " + name + "\n")));
         assertThat(read("in")).containsExactly("in/a.csv");
         assertThat(read("**/*.csv")).containsExactly("in/a.csv");
@@ -226,7 +225,9 @@ class IncompleteDeliveryTest extends InputFixture {
                 "SUM  C:\\export\\sub\\b\u00e4r.csv")) {
             String folder = "d" + number++;
             String file = folder + "/sub/b\u00e4r.csv";
-            put(folder + "/SHA256SUMS", "# built from " + SHA + "\n" + line.replace("SUM", SHA).replace("FOLDER", folder));
+            put(
+                    folder + "/SHA256SUMS",
+                    "# built from " + SHA + "\n" + line.replace("SUM", SHA).replace("FOLDER", folder));
             put(folder + "/sub/other.csv", "id,kg\n");
             assertFails(DATA, () -> read(folder), "r.csv is missing");
             put(file, CUT);

@@ -201,7 +201,17 @@ class InputFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"b.CSV", "b.csv.gz", "b.csv/part-00000", "late/b.csv", "b.parquet", "late/b.json", "b.dat", "south"})
+    @ValueSource(
+            strings = {
+                "b.CSV",
+                "b.csv.gz",
+                "b.csv/part-00000",
+                "late/b.csv",
+                "b.parquet",
+                "late/b.json",
+                "b.dat",
+                "south"
+            })
     void aListedFileOfDataThatNoSourceReadsIsNoMarker(String unread) throws IOException {
         List<String> names = List.of("a.csv", unread, "_DONE", "c.csv/_SUCCESS", "README.txt", "ready.flag");
         for (String name : names) {

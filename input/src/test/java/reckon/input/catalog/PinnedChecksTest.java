@@ -17,8 +17,8 @@ import reckon.input.Input;
 import reckon.input.InputFixture;
 import reckon.input.delivery.Delivery;
 import reckon.input.delivery.InputFiles;
+import reckon.input.facts.VerifiedChecksums;
 import reckon.input.scan.Scanner;
-import reckon.input.site.SpreadSite;
 import reckon.input.store.FolderStore;
 import reckon.input.store.Stamps;
 import reckon.input.store.Store;
@@ -26,7 +26,6 @@ import reckon.plan.ExpectedFile;
 import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.night.InputRecord;
-import reckon.input.facts.VerifiedChecksums;
 import reckon.work.MemoryShelves;
 import reckon.work.Scope;
 import reckon.work.Shelf;
@@ -73,11 +72,13 @@ class PinnedChecksTest extends InputFixture {
     @Test
     void theRecordHasEveryByteOfAFileOfWhichACheckpointHashedOneColumn() throws IOException {
         Path file = input.copy(
-                "SELECT hash(i) AS a, hash(i, 1) AS b FROM range(100000) t(i)", "a.parquet", "COMPRESSION uncompressed");
+                "SELECT hash(i) AS a, hash(i, 1) AS b FROM range(100000) t(i)",
+                "a.parquet",
+                "COMPRESSION uncompressed");
         Source source = input.pin("a.parquet");
         String root = input.root.toString();
-        Scanner narrow =
-                Scanner.open(root, source, Input.pieces(source), Input.columns(source, "a"), List.of(), input.queries, true);
+        Scanner narrow = Scanner.open(
+                root, source, Input.pieces(source), Input.columns(source, "a"), List.of(), input.queries, true);
         narrow.hashOnlyWhatItDecodes();
         assertThat(Input.rows(narrow)).hasSize(100_000);
         List<Scanned> scans = List.of(narrow.scanned(0).storedFor(0));
@@ -85,9 +86,11 @@ class PinnedChecksTest extends InputFixture {
 
         byte[] bytes = Files.readAllBytes(file);
         Files.write(file, bytes);
-        assertThat(files().changedSince(record, InputRecord.pinnedFiles(List.of(source)))).isEmpty();
+        assertThat(files().changedSince(record, InputRecord.pinnedFiles(List.of(source))))
+                .isEmpty();
         bytes[bytes.length * 3 / 4] ^= 1;
         Files.write(file, bytes);
-        assertThat(files().changedSince(record, InputRecord.pinnedFiles(List.of(source)))).contains("a.parquet");
+        assertThat(files().changedSince(record, InputRecord.pinnedFiles(List.of(source))))
+                .contains("a.parquet");
     }
 }

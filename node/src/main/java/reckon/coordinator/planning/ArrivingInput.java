@@ -1,21 +1,21 @@
 package reckon.coordinator.planning;
 
-import reckon.plan.Mounts;
-import reckon.input.store.Glob;
-import reckon.input.folders.KeyFolders;
-import java.util.function.Predicate;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import reckon.input.folders.KeyFolders;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
+import reckon.input.store.Glob;
 import reckon.input.store.Store;
 import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
+import reckon.plan.Mounts;
 import reckon.plan.SourceSpec;
 
 /**
@@ -40,7 +40,8 @@ record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver) i
         Predicate<String> excluded = Glob.excludedBy(Mounts.of(request.root()));
         survey.unreadable().stream()
                 .filter(file -> !file.path().isEmpty())
-                .filter(file -> !file.isAbsent() || (folders.contains(KeyFolders.folderOf(file.path())) && !excluded.test(file.path())))
+                .filter(file -> !file.isAbsent()
+                        || (folders.contains(KeyFolders.folderOf(file.path())) && !excluded.test(file.path())))
                 .forEach(file -> passedOver.put(file.path(), file));
         return new Survey(
                 survey.files(),

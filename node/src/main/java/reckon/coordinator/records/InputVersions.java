@@ -1,6 +1,5 @@
 package reckon.coordinator.records;
 
-import reckon.plan.ExpectedFile;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +16,7 @@ import reckon.input.delivery.Delivery;
 import reckon.input.delivery.InputFiles;
 import reckon.ledger.Run;
 import reckon.net.Release;
+import reckon.plan.ExpectedFile;
 import reckon.plan.ReckonException;
 import reckon.plan.Scanned;
 import reckon.plan.Source;
@@ -111,11 +111,17 @@ public record InputVersions(Records records, InputFiles input) {
 
     /** Fails if the run has mixed versions of a file, which can take a second reading of it to tell. */
     public byte[] recordOf(ActiveRun active, List<Scanned> scans) {
-        return recordOf(input, active.plan().stages().sources(), active.plan().request().expect(), scans).encode();
+        return recordOf(
+                        input,
+                        active.plan().stages().sources(),
+                        active.plan().request().expect(),
+                        scans)
+                .encode();
     }
 
     /** The same, for these sources and this list. */
-    public static InputRecord recordOf(InputFiles input, List<Source> sources, List<ExpectedFile> list, List<Scanned> scans) {
+    public static InputRecord recordOf(
+            InputFiles input, List<Source> sources, List<ExpectedFile> list, List<Scanned> scans) {
         InputRecord record = InputRecord.of(input.root(), sources, scans);
         input.mixedIn(record, InputRecord.pinnedFiles(sources)).ifPresent(path -> {
             throw new ReckonException(

@@ -1,15 +1,15 @@
 package reckon.planner.driver;
 
-import reckon.plan.SourceSpec;
-import java.util.stream.Stream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.planner.rewrite.Liveness;
 import reckon.planner.rewrite.view.DropUnreadViews;
 

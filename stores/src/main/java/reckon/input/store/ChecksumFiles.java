@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -99,7 +100,7 @@ final class ChecksumFiles {
     }
 
     /** Gives the files their checksums, which are compared once it is known which files the run reads. */
-    void addTo(SortedMap<String, Store.Entry> found) {
+    void addTo(NavigableMap<String, Store.Entry> found) {
         List<String> wanted = Lists.filter(
                 List.copyOf(paths),
                 path -> !glob.excludes(path)
@@ -107,15 +108,19 @@ final class ChecksumFiles {
                                 .map(found::containsKey)
                                 .orElseGet(() ->
                                         !Leftovers.nameOf(path).startsWith(".") && mayList(Leftovers.folderOf(path))));
-        var _ = Parallel.map(wanted, store.parallelism(), path -> Failures.reading(path, () -> {
-            store.find(path).ifPresent(entry -> read(entry, found));
-            return path;
-        }));
+        var _ = Parallel.map(
+                wanted,
+                store.parallelism(),
+                path -> Failures.reading(path, () -> {
+                    store.find(path).ifPresent(entry -> read(entry, found));
+                    return path;
+                }));
         sent.forEach((key, sum) -> found.computeIfPresent(
                 (String) key.getFirst(),
-                (_, entry) -> entry.origin().checksum().length() < sum.checksum().length()
-                        ? entry.withChecksum(sum.checksum())
-                        : entry));
+                (_, entry) ->
+                        entry.origin().checksum().length() < sum.checksum().length()
+                                ? entry.withChecksum(sum.checksum())
+                                : entry));
     }
 
     private boolean mayList(String folder) {
@@ -133,7 +138,10 @@ final class ChecksumFiles {
      * out, and one that is excluded only shows that its exclusion is spelt rightly.
      */
     void reportMissing(Map<String, Store.Entry> found, Consumer<Unreadable> onMissing) {
-        Lists.filter(List.copyOf(paths), path -> !glob.excludes(path) || subjectOf(path).filter(glob::excludes).isPresent())
+        Lists.filter(
+                        List.copyOf(paths),
+                        path -> !glob.excludes(path)
+                                || subjectOf(path).filter(glob::excludes).isPresent())
                 .forEach(path -> subjectOf(path).ifPresent(file -> noteAbsent(List.of(file), path, found)));
         absent.forEach((file, path) -> {
             String refusal = file + " is missing, though its checksum is in " + path
@@ -183,7 +191,7 @@ final class ChecksumFiles {
         return dot > plain.lastIndexOf('/') + 1 ? plain.substring(0, dot) : plain;
     }
 
-    private void read(Store.Entry sums, SortedMap<String, Store.Entry> found) {
+    private void read(Store.Entry sums, NavigableMap<String, Store.Entry> found) {
         String by = sums.path();
         Optional<String> subject = subjectOf(by);
         if (subject.isPresent()) {
@@ -221,15 +229,16 @@ final class ChecksumFiles {
                             take,
                             line -> noteFault(
                                     sums.path(),
-                                    "Line " + line + " of " + sums.path() + " is not as sha256sum or md5sum writes one."))
+                                    "Line " + line + " of " + sums.path()
+                                            + " is not as sha256sum or md5sum writes one."))
                     .read();
         }
     }
 
     /** For {@code ulm.md5} with bare digits, {@code ulm.csv}. None if it is for a file that is not read, such as {@code night.tar}. */
-    private List<String> namesakesOf(String sums, SortedMap<String, Store.Entry> found) {
+    private List<String> namesakesOf(String sums, NavigableMap<String, Store.Entry> found) {
         String stem = beforeTheKind(sums).orElse("");
-        List<String> files = found.subMap(stem, stem + "/").keySet().stream()
+        List<String> files = found.subMap(stem, true, stem + "/", false).keySet().stream()
                 .filter(file -> file.equals(stem) || stemOf(file).equals(stem))
                 .toList();
         if (stem.isEmpty() || files.size() > 1) {

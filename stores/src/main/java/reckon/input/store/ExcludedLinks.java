@@ -34,7 +34,10 @@ final class ExcludedLinks {
             Path named = root.resolve(excluded);
             Path real = named.toRealPath();
             if (real.startsWith(root) && !named.startsWith(real)) {
-                names.merge(root.relativize(real).toString(), excluded, (one, other) -> one.compareTo(other) < 0 ? one : other);
+                names.merge(
+                        root.relativize(real).toString(),
+                        excluded,
+                        (one, other) -> one.compareTo(other) < 0 ? one : other);
             }
         } catch (IOException leadsNowhere) {
             // See above.
@@ -71,13 +74,16 @@ final class ExcludedLinks {
             return;
         }
         for (Store.Entry file : read) {
-            String real = file.origin().target().isEmpty() ? file.path() : file.origin().target();
+            String real = file.origin().target().isEmpty()
+                    ? file.path()
+                    : file.origin().target();
             for (int end = real.length(); end > 0; end = real.lastIndexOf('/', end - 1)) {
                 String name = names.get(real.substring(0, end));
                 if (name != null) {
-                    String refusal = ("--exclude leaves out %s, but %s is the same file, and would be read. To leave its rows out,"
-                                    + " exclude %s too. To read them once, drop the exclusion, and remove the link or choose the files with a glob.")
-                            .formatted(name + real.substring(end), file.path(), real.substring(0, end));
+                    String refusal =
+                            ("--exclude leaves out %s, but %s is the same file, and would be read. To leave its rows out,"
+                                            + " exclude %s too. To read them once, drop the exclusion, and remove the link or choose the files with a glob.")
+                                    .formatted(name + real.substring(end), file.path(), real.substring(0, end));
                     onRead.accept(new Unreadable(name + "/", DATA, refusal, true, false));
                     return;
                 }

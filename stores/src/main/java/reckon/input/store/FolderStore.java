@@ -2,7 +2,6 @@ package reckon.input.store;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
-import reckon.plan.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -24,6 +23,7 @@ import java.util.stream.Stream;
 import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.Scratch;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.TaskReport.OutputFile;
@@ -55,7 +55,11 @@ public final class FolderStore implements Store {
             for (Glob glob : begun) {
                 String start = glob.start().replaceFirst("/\\z", "");
                 Listing listing = new Listing(this, glob, root.toRealPath().toString(), count);
-                visit(glob.excludes(start) ? root.resolve(start) : confined(start), start, new Search(glob, listing, links), parallelism());
+                visit(
+                        glob.excludes(start) ? root.resolve(start) : confined(start),
+                        start,
+                        new Search(glob, listing, links),
+                        parallelism());
                 found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
             }
             links.reportAmong(found.values(), onForeign);
@@ -73,11 +77,11 @@ public final class FolderStore implements Store {
             Level level = Level.of(
                     glob,
                     stream.map(child -> {
-                                boolean isFolder = glob.mayMatchIn(above + child.getFileName()) || glob.maySkipIn(above + child.getFileName())
-                                        ? isFolder(child)
-                                        : Files.isDirectory(child);
+                                String path = above + child.getFileName();
+                                boolean matters = glob.mayMatchIn(path) || glob.maySkipIn(path);
+                                boolean isFolder = matters ? isFolder(child) : Files.isDirectory(child);
                                 hasLink.compareAndSet(false, isFolder && Files.isSymbolicLink(child));
-                                return above + child.getFileName() + (isFolder ? "/" : "");
+                                return path + (isFolder ? "/" : "");
                             })
                             .iterator());
             return new Level(level.inner(), level.file(), hasLink.get(), level.hidden(), null);
@@ -180,7 +184,9 @@ public final class FolderStore implements Store {
             // A link to a folder above it would be followed for ever.
             if (matches || isFolder(location)) {
                 Path target = confined(path);
-                boolean isSearchedAnyway = isHidden && glob.mayMatchIn(Path.of(found.root()).relativize(target).toString());
+                boolean isSearchedAnyway = isHidden
+                        && glob.mayMatchIn(
+                                Path.of(found.root()).relativize(target).toString());
                 if (!isOnTheWay(target, path) && !isSearchedAnyway) {
                     visit(target, path, search, threads);
                 }
@@ -266,7 +272,9 @@ public final class FolderStore implements Store {
     @Override
     public boolean has(String path) {
         try {
-            return attributesOf(confined(Leftovers.folderOf(path)).resolve(Leftovers.nameOf(path)), LinkOption.NOFOLLOW_LINKS)
+            return attributesOf(
+                            confined(Leftovers.folderOf(path)).resolve(Leftovers.nameOf(path)),
+                            LinkOption.NOFOLLOW_LINKS)
                     .isPresent();
         } catch (NoSuchFileException e) {
             return false;

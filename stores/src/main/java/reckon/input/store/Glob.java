@@ -34,8 +34,7 @@ public final class Glob {
     private static final Pattern HIDDEN = Pattern.compile("\\.|_[^/=]*(?:/|\\z)");
 
     /** Of those, the folders that hold no sender's rows. An underscore alone does not show that. */
-    private static final Pattern NEVER_DATA =
-            Pattern.compile("\\.|_(?:temporary|delta_log|spark_metadata)(?:/|\\z)");
+    private static final Pattern NEVER_DATA = Pattern.compile("\\.|_(?:temporary|delta_log|spark_metadata)(?:/|\\z)");
 
     private static final Pattern SPELLED_HIDDEN = Pattern.compile("\\[?[._]");
 

@@ -2,13 +2,13 @@ package reckon.input.store;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -119,7 +119,9 @@ final class Leftovers {
         BiConsumer<String, String> report =
                 (path, text) -> onLacking.accept(new Unreadable(path, DATA, text, true, false));
         for (String folder : begun) {
-            if (!finished.contains(folder) && !glob.excludes(folder) && (glob.searches(folder) || tops.contains(folder))) {
+            if (!finished.contains(folder)
+                    && !glob.excludes(folder)
+                    && (glob.searches(folder) || tops.contains(folder))) {
                 report.accept(
                         folder + "_temporary",
                         folder + "_temporary has no _SUCCESS beside it, so its writer has not finished."

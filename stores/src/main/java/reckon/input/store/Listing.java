@@ -3,6 +3,7 @@ package reckon.input.store;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -61,7 +62,7 @@ final class Listing {
     /** Paths that can tell of the glob's files, and that its search does not come across. */
     private final List<String> outside;
 
-    private final SortedMap<String, Store.Entry> found = new TreeMap<>();
+    private final NavigableMap<String, Store.Entry> found = new TreeMap<>();
     private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
     /** @param root where the store's paths start */
@@ -141,7 +142,8 @@ final class Listing {
             checksums.reportMissing(found, onForeign);
         }
         found.values()
-                .removeIf(entry -> !entry.origin().target().isEmpty() && glob.excludes(entry.origin().target()));
+                .removeIf(entry -> !entry.origin().target().isEmpty()
+                        && glob.excludes(entry.origin().target()));
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
             String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))
@@ -196,9 +198,7 @@ final class Listing {
 
     private SortedSet<String> withFoldersAbove(SortedSet<String> folders) {
         SortedSet<String> all = new TreeSet<>(folders);
-        long levels = Stream.of(root.split("/"))
-                .filter(name -> !name.isEmpty())
-                .count();
+        long levels = Stream.of(root.split("/")).filter(name -> !name.isEmpty()).count();
         IntStream.rangeClosed(1, (int) levels).forEach(level -> all.add(UP.repeat(level)));
         return all;
     }
