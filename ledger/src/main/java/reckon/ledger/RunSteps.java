@@ -162,15 +162,17 @@ final class RunSteps {
             }
             drawn.put(name, new Receipt.Numbers(last + 1, last + count, end.isEmpty()));
         }
+        RunProfile profile = run.profile()
+                .writtenAs(publish.files())
+                .inTurn(book.publishedBeside(run).lastTurn() + 1);
         Optional<Refused> billed = IndexRules.atCommit(
-                book, run.key(), run.profile(), drawn.keySet(), executionOf(run).seen());
+                        book, run.key(), run.profile(), drawn.keySet(), executionOf(run).seen())
+                .or(() -> ForgottenClaims.objection(book.publishedBeside(run), profile)
+                        .map(message -> new Refused(Reason.ALREADY_BILLED, message)));
         if (billed.isPresent()) {
             turnAway(run, billed.get().message(), publish.summary());
             return billed.get();
         }
-        RunProfile profile = run.profile()
-                .writtenAs(publish.files())
-                .inTurn(book.publishedBeside(run).lastTurn() + 1);
         return commit(
                 run.with(publish.night() == null ? profile : profile.billing(publish.night())),
                 new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""),

@@ -1,5 +1,6 @@
 package reckon.api;
 
+import tools.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.CharsetEncoder;
@@ -32,11 +33,24 @@ public record Request(List<String> arguments, Map<String, String> query, String 
                     .orElseThrow(() ->
                             new ReckonException(ReckonException.Kind.USAGE, "the request's JSON must be an object"));
         } catch (JacksonException e) {
-            throw e.getCause() instanceof ReckonException refusal
-                    ? refusal
-                    : new ReckonException(
-                            ReckonException.Kind.USAGE, "the request's JSON is wrong: " + JsonMistakes.describe(e), e);
+            throw refusalOf(e);
         }
+    }
+
+    /** For a request that is made of the fields of another. */
+    public static <T> T convert(JsonNode fields, Class<T> type) {
+        try {
+            return ApiJson.MAPPER.convertValue(fields, type);
+        } catch (JacksonException e) {
+            throw refusalOf(e);
+        }
+    }
+
+    private static ReckonException refusalOf(JacksonException e) {
+        return e.getCause() instanceof ReckonException refusal
+                ? refusal
+                : new ReckonException(
+                        ReckonException.Kind.USAGE, "the request's JSON is wrong: " + JsonMistakes.describe(e), e);
     }
 
     /** JSON can spell half of a surrogate pair, as Python does for a byte that it could not decode. */

@@ -61,6 +61,12 @@ public record Span(String column, boolean text, String least, String greatest) {
         return text == other.text && with(other).equals(this);
     }
 
+    public boolean isApartFrom(Span other) {
+        Comparator<String> order = text ? TEXTS : NUMBERS;
+        return text == other.text
+                && (order.compare(greatest, other.least) < 0 || order.compare(other.greatest, least) < 0);
+    }
+
     private Span with(Span other) {
         Comparator<String> order = orderOf(text);
         return new Span(

@@ -182,6 +182,9 @@ class IndexTest {
             SELECT concat(a, now()) AS k FROM billed                             | the instant of the run
             SELECT a + epoch_us(t) AS k FROM (SELECT a, localtimestamp AS t FROM billed) | the instant of the run
             SELECT a + row_number() OVER (ORDER BY random()) AS k FROM billed   | a random order
+            SELECT sum(a) AS k FROM billed WHERE random() < 0.5                 | a random choice of rows
+            SELECT row_number() OVER (ORDER BY a) AS k FROM (FROM billed ORDER BY random() LIMIT 2) | a random choice of rows
+            WITH s AS (FROM billed WHERE random() < 0.5) SELECT (SELECT count(*) FROM s) + a AS k FROM s | a random choice of rows
             SELECT first(a ORDER BY random()) AS k FROM billed                  | a random order
             `SELECT a || now() AS k FROM billed`                                | the instant of the run
             SELECT coalesce(to_timestamp(a), now()) AS k FROM billed            | the instant of the run
@@ -264,6 +267,8 @@ class IndexTest {
                 "SELECT a AS k, count(*) FILTER (to_timestamp(a) < now()) AS late, row_number() OVER (ORDER BY hash(a, now())) FROM billed GROUP BY a",
                 "SELECT a AS k, try(localtimestamp - to_days(a)), strftime(now(), '%Y') || a, ago(INTERVAL 1 DAY), current_time FROM billed",
                 "SELECT a AS k, row_number() OVER (ORDER BY random()), uuid()::VARCHAR FROM billed WHERE random() < 0.5",
+                "SELECT a AS k, count(*) FROM billed WHERE random() < 0.5 GROUP BY a",
+                "SELECT k FROM (SELECT sum(a) AS k FROM billed GROUP BY a) WHERE random() < 0.5",
                 "SELECT a AS k FROM billed QUALIFY row_number() OVER (ORDER BY hash(a, now())) <= 5",
                 "SELECT a || r AS k, now() FROM billed, range(day(current_date)) t(r)",
                 "SELECT CASE WHEN getvariable('day') = '' THEN now() ELSE to_timestamp(a) END AS t, a AS k FROM billed",

@@ -215,6 +215,9 @@ class ProjectsTest {
                     own.post("/v1/indexes/adopt", Map.of("pipeline", request)));
             assertThat(answers).as(request::toString).allMatch(answer -> answer.statusCode() == 403);
         }
+        assertThat(own.post("/v1/queries", Map.of("sql", "SELECT 1", "mounts", Map.of("a", "relative")))
+                        .statusCode())
+                .isEqualTo(400);
         assertThat(own.post("/v1/queries", Map.of("sql", "FROM 'a.parquet'", "input", inputOf("own-2")))
                         .statusCode())
                 .isEqualTo(403);

@@ -441,12 +441,13 @@ class IndexUpkeepTest {
     }
 
     @Test
-    void aKeyOfTheInstantPassesIfTheClockChoosesItsRow() {
+    void aKeyOfTheInstantIsRefusedIfTheClockChoosesItsRow() {
         String query = "SELECT id || range AS id FROM 'in.parquet', range(60) WHERE range = second(now())";
         String error = office.submit("first", "CREATE TABLE $own_billed AS " + query + ";" + INDEX)
                 .path("error")
                 .asString("");
-        assertThat(error).as("the same SQL is sound over a table of months").isEmpty();
+        ExpectedToFail.because(
+                "a row that the clock picks may give a key", () -> assertThat(error).contains("the instant of the run"));
     }
 
     @ParameterizedTest

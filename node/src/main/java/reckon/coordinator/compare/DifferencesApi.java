@@ -122,7 +122,7 @@ public record DifferencesApi(
                     .put("dry_run", true)
                     .put("project", project)
                     .put("priority", priority.text());
-            Run comparison = tried(key, ApiJson.MAPPER.convertValue(fields, PipelineRequest.class), request.caller());
+            Run comparison = tried(key, Request.convert(fields, PipelineRequest.class), request.caller());
             try (Database database = new Database(List.of(Scratch.FOLDER))) {
                 return Summary.read(comparison, runs(), warehouseAddress, database);
             }

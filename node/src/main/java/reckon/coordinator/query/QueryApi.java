@@ -94,7 +94,7 @@ public record QueryApi(
                 .put("allow_stale", true)
                 .put("read_replaced", true);
         PipelineRequest pipeline =
-                new Border(majority).pass(ApiJson.MAPPER.convertValue(fields, PipelineRequest.class), caller);
+                new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller);
         caller.requireRightTo(Priority.parse(pipeline.priority()));
         if (query.input() == null) {
             requireNoInput(pipeline);

@@ -1,5 +1,9 @@
 package reckon.sql.index;
 
+import reckon.plan.Spelling;
+import java.util.TreeSet;
+import java.util.IdentityHashMap;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,9 +30,24 @@ final class Derived {
     private final Set<Column> columns = new HashSet<>();
     private final From from;
 
+    /** The operators and steps in which chance decides which rows there are. */
+    private final Set<Rel> picked = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private final Set<String> pickedSteps = new TreeSet<>(Spelling.ORDER);
+
     private Derived(List<Step> steps, From from) {
         this.from = from;
-        steps.forEach(step -> step.body().operators().toList().reversed().forEach(this::follow));
+        for (Step step : steps) {
+            for (Rel rel : step.body().operators().toList().reversed()) {
+                follow(rel);
+                if (from == From.CHANCE) {
+                    followRows(rel);
+                }
+            }
+            if (picked.contains(step.body())) {
+                pickedSteps.add(step.name());
+            }
+        }
     }
 
     /** From next_number, random or uuid. */
@@ -36,7 +55,7 @@ final class Derived {
         return new Derived(steps, From.DRAWS).columns;
     }
 
-    /** From a random value, or from a row's place in a random order. */
+    /** From a random value, from a row's place in a random order, or from several rows that chance has picked. */
     static Set<Column> fromChance(List<Step> steps) {
         return new Derived(steps, From.CHANCE).columns;
     }
@@ -46,7 +65,38 @@ final class Derived {
         return new Derived(steps, From.MARKS).columns;
     }
 
-    static boolean readsAChoice(Expr value, Set<Column> known) {
+    /** Whether a random value decides which rows the step has. */
+    static boolean picksByChance(List<Step> steps, String name) {
+        return new Derived(steps, From.CHANCE).pickedSteps.contains(name);
+    }
+
+    private void followRows(Rel rel) {
+        if (picks(rel) || rel.inputs().stream().anyMatch(picked::contains)) {
+            picked.add(rel);
+            switch (rel) {
+                case Rel.Aggregate aggregate -> aggregate.calls().forEach(call -> columns.add(call.result()));
+                case Rel.Window window -> window.calls().forEach(call -> columns.add(call.result()));
+                default -> {}
+            }
+        }
+    }
+
+    private boolean picks(Rel rel) {
+        return switch (rel) {
+            case Rel.Read read -> pickedSteps.contains(read.step());
+            case Rel.Filter filter -> readsAChoice(filter.predicate(), columns);
+            case Rel.Join join ->
+                readsAChoice(join.condition(), columns)
+                        || join.keys().stream()
+                                .anyMatch(key -> columns.contains(key.left()) || columns.contains(key.right()));
+            case Rel.Limit limit -> SortKey.columnsOf(limit.orderBy()).stream().anyMatch(columns::contains);
+            case Rel.Dedup dedup -> SortKey.columnsOf(dedup.orderBy()).stream().anyMatch(columns::contains);
+            case Rel.Opaque opaque -> opaque.makesChoice();
+            default -> false;
+        };
+    }
+
+    private static boolean readsAChoice(Expr value, Set<Column> known) {
         return value.makesChoice() || value.reads().stream().anyMatch(known::contains);
     }
 

@@ -59,7 +59,7 @@ public final class KeyOrigins {
 
     public void refuseDrawn(List<Column> keys) {
         refuse(keys, drawn, "next_number, random or uuid");
-        refuse(keys, Derived.fromChance(steps), "a random order");
+        refuse(keys, Derived.fromChance(steps), "a random order or a random choice of rows");
     }
 
     /** For steps that were bound with a marked clock. */
@@ -72,33 +72,17 @@ public final class KeyOrigins {
 
     /** Whether a random value decides which rows the step has. */
     public boolean picksByChance(String name) {
-        Set<Column> chance = Derived.fromChance(steps);
-        return restsOn(name, (_, rel) -> switch (rel) {
-            case Rel.Filter filter -> Derived.readsAChoice(filter.predicate(), chance);
-            case Rel.Join join ->
-                Derived.readsAChoice(join.condition(), chance)
-                        || join.keys().stream()
-                                .anyMatch(key -> chance.contains(key.left()) || chance.contains(key.right()));
-            case Rel.Limit limit -> SortKey.columnsOf(limit.orderBy()).stream().anyMatch(chance::contains);
-            case Rel.Dedup dedup -> SortKey.columnsOf(dedup.orderBy()).stream().anyMatch(chance::contains);
-            case Rel.Opaque opaque -> opaque.makesChoice();
-            default -> false;
-        });
+        return Derived.picksByChance(steps, name);
     }
 
     /** Whether the step is of a statement at one of these lines, or reads one that is. */
     public boolean restsOn(String name, List<Integer> lines) {
-        return restsOn(name, (step, _) -> lines.contains(step.line()));
-    }
-
-    /** Whether the step has such an operator, or reads one that rests on it. */
-    private boolean restsOn(String name, BiPredicate<Step, Rel> wanted) {
         Set<String> found = new TreeSet<>(Spelling.ORDER);
         for (Step step : steps) {
-            if (step.body()
-                    .operators()
-                    .anyMatch(rel ->
-                            wanted.test(step, rel) || (rel instanceof Rel.Read read && found.contains(read.step())))) {
+            if (lines.contains(step.line())
+                    || step.body()
+                            .operators()
+                            .anyMatch(rel -> rel instanceof Rel.Read read && found.contains(read.step()))) {
                 found.add(step.name());
             }
         }
